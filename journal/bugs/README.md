@@ -29,6 +29,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [The upgrade fences a guest](ended-process-refuses-the-only-client.md) | `test_guest_that_grew_its_disk_beside_a_fence_writes_after_the_upgrade` |
 | [A guest whose qcow2 image has a backup's bitmap can fail to start](write-precedes-the-start-notification.md) | `test_guest_that_writes_before_its_start_notification_starts_on_a_fenced_host` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
+| [The recomputation of lost checksums stops](undetermined-row-stops-the-recomputation.md) | `UndeterminedWriteTest.LaterRowsGetTheirChecksums` |
 | [A disk failure during a write to a damaged row can fail all writes](held-home-write-stops-all-writes.md) | `HeldWideRowTest.IntactRowsStayWritable` |
 | [Writes to intact rows can fail](late-replies-during-long-media-errors.md) | `FaultyRowWriteTest.BurstToManyHungRowsFailsNoWriteToAnIntactRow` |
 | [A reply can take more than 5 s](late-replies-during-long-media-errors.md) | `HeldRecordTest.WriteThatADiskHoldsAfterAnOutageMeetsTheBound` |

@@ -19,6 +19,7 @@ A change to the engine redraws the runs, so a seed holds only for its build.
 | d66fa2e | 8,424 | 2 |
 | 79bfeab, from seed 63000000 | 50,001 | 16 |
 | 4dbee0c, from seed 64000000 | 13,991 | 2 |
+| 894355b, from seed 70000000 | 40,274 | 3 |
 
 Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had intact data and parity. The other three were faults of the simulated operator.
 At 79bfeab, 63001154 was a hang, and the other 15 were errors or late replies with intact data and parity. Both failures at 4dbee0c were late replies with intact data and parity.
@@ -58,6 +59,8 @@ At 79bfeab, 63001154 was a hang, and the other 15 were errors or late replies wi
 | 63045821, of 79bfeab | A read succeeds 0.019 s late. | It waited for a spare block that hung, [just after its disk had answered late](late-answer-delays-a-hung-read.md). | Open |
 | 64010892, of 4dbee0c | A write succeeds 0.106 s late, beside one slow disk of a healthy set. | It waited for the zeroing of a trimmed extent, and [the disk was left out late](earlier-slowness-delays-an-eviction.md). | Open |
 | 70010361, of 894355b | A write succeeds 0.004 s late. | The journal was full for 0.6 s, under a load of first writes, while disks were interrupted in turn and then one died. The destage kept running. | An overload; see below |
+| 70028759, of 894355b | The recomputation of the checksums never ends, so the run has no read-back. | [It waits for an undetermined row](undetermined-row-stops-the-recomputation.md). | Open |
+| 70037247, of 894355b | Blocks become bad with only p faulty members, and the backlog never empties. | [A decoded block of the checksum log had a wrong term](decoded-log-block-has-a-wrong-term.md), so all checksums were lost. | Fixed; it passes with that fix |
 | 40001683 | A spare stays unused. | Two controllers deposed each other while a consent was pending. | Not seen again |
 
 **How the seeds of 79bfeab were attributed.** That build was run again with only the fixes 114b640, 8c34811 and 10d46cb applied. For the eight seeds that the table lists as passing with them,

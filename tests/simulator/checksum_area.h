@@ -26,6 +26,15 @@ inline ClusterOptions disable_log_replication(ClusterOptions options) {
   return options;
 }
 
+// The array rows of the log, the newest first.
+inline std::vector<uint64_t> list_log_rows(const Superblock& superblock) {
+  const ChecksumRecord& record = superblock.checkpoint.checksums;
+  std::vector<uint64_t> rows;
+  for (uint64_t sequence = record.log_head; sequence-- > record.log_tail;)
+    rows.push_back(record.geometry.get_array_row(superblock.layout, sequence % record.geometry.log_row_count));
+  return rows;
+}
+
 // The disk blocks of the stripe area, without those of a checksum table that the set was formatted with.
 class VolumeArea {
  public:

@@ -10,15 +10,6 @@
 namespace ecvol::simulator {
 namespace {
 
-// The array rows of the log, the newest first.
-std::vector<uint64_t> list_log_rows(const Superblock& superblock) {
-  const ChecksumRecord& record = superblock.checkpoint.checksums;
-  std::vector<uint64_t> rows;
-  for (uint64_t sequence = record.log_head; sequence-- > record.log_tail;)
-    rows.push_back(record.geometry.get_array_row(superblock.layout, sequence % record.geometry.log_row_count));
-  return rows;
-}
-
 void flip_bit(TestSet& set, const Layout& layout, uint32_t member, uint64_t row) {
   set.get_disk(member).get_media().flip_bits(layout.get_row_offset(row) / kBlockSize);
 }
@@ -151,8 +142,8 @@ TEST(LogDamageTest, StaleBlockOfAnEarlierTermBesideADeadMemberLosesNoChecksums) 
   for (const uint32_t stale_term : {1, 2, 3}) {
     for (const uint32_t stale_position : BitMask::make_prefix(3)) {
       for (const uint32_t dead_position : BitMask::make_prefix(3) - BitMask::make_single(stale_position)) {
-        SCOPED_TRACE(fmt::format("stale_term={} stale_position={} dead_position={}", stale_term, stale_position,
-                                 dead_position));
+        SCOPED_TRACE(
+            fmt::format("stale_term={} stale_position={} dead_position={}", stale_term, stale_position, dead_position));
         expect_complete_log_with_stale_block(stale_term, stale_position, dead_position);
       }
     }

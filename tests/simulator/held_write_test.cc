@@ -1,6 +1,7 @@
 // Writes to rows that have fewer than k known blocks. They stay in the journal for as long as that lasts (A11).
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
 #include "unit/base/known_bug.h"
 
@@ -560,6 +561,19 @@ class UndeterminedWriteTest : public HeldWriteTest {
     add_media_errors({0, 4, 5});
     set.restart_controller();
   }
+
+  void lose_checksum_log() {
+    set.crash_controller();
+    const uint64_t log_row = list_log_rows(*read_superblock(set.get_disk(0))).at(0);
+    for (const uint32_t member : layout.get_all_members())
+      set.get_disk(member).get_media().corrupt_block(layout.get_row_offset(log_row) / kBlockSize);
+    set.restart_and_accept_checksum_loss();
+    set.run_for(5s);
+    ASSERT_EQ(set.get_status().counters.at("undetermined_rows"), 1);
+  }
+  void wait_for_complete_checksums() {
+    set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
+  }
 };
 
 TEST_F(UndeterminedWriteTest, ReplayKeepsTheUnreadableParitiesThatAnotherBlockNeeds) {
@@ -582,6 +596,28 @@ TEST_F(UndeterminedWriteTest, OverwritingTheUnknownBlockEndsTheWait) {
   ASSERT_EQ(set.get_status().counters.at("undetermined_rows"), 1);
   ASSERT_EQ(write_block(0), Status());
   expect_no_loss();
+}
+
+// journal/bugs/undetermined-row-stops-the-recomputation.md
+TEST_F(UndeterminedWriteTest, LaterRowsGetTheirChecksums) {
+  expect_known_bug("other rows lack their checksums", [&] {
+    lose_checksum_log();
+    EXPECT_LE(set.get_status().checksums.uncovered_bytes, kBlockSize) << "other rows lack their checksums";
+  });
+}
+
+TEST_F(UndeterminedWriteTest, RecomputationEndsWhenTheBlocksReturn) {
+  lose_checksum_log();
+  clear_media_errors({0, 4, 5});
+  wait_for_complete_checksums();
+  expect_no_loss();
+}
+
+TEST_F(UndeterminedWriteTest, RecomputationEndsAfterADiscard) {
+  lose_checksum_log();
+  discard_bad_blocks(set);
+  wait_for_complete_checksums();
+  EXPECT_EQ(read_block(2), Status());
 }
 
 }  // namespace
