@@ -11,4 +11,7 @@
 
 **Failed attempt.** The move first made the new volume read-only at its end. Its test hung, because making a volume read-only closes the writable connection, and QEMU waits to reconnect.
 
+**A regression of the fix.** `finish_move` first asked the old set for the volume's name, so after a failover there it left `disk0` open, with the same stale backup.
+Another independent tester (a model) found that. It now closes the node first. `test_move_closes_the_old_disk_although_its_controller_does_not_answer` fails without that.
+
 **Cost.** A read-only volume must be copied with `qemu-img`.

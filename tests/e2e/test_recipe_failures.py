@@ -189,6 +189,14 @@ def test_cancelling_a_completed_move_closes_the_old_volume(clusters, guide, move
         wait_for_closes(clusters[0], "vm1-root")
 
 
+def test_move_closes_the_old_disk_although_its_controller_does_not_answer(clusters, guide, move_commands):
+    commands = move_commands.replace("&& finish_move &&", "&& ECVOL_SOCKET=missing.sock finish_move &&")
+    with guide.run_guest(create_root_volume(clusters[0])):
+        assert not run_with_fault(guide, commands, 1000)[0]
+        wait_for_closes(clusters[0], "vm1-root")
+        assert guide.run_commands("qmp query-jobs").strip() == "[]"
+
+
 def test_move_succeeds_after_a_grow(clusters, guide):
     sections = read_sections("vm-hosts.md")
     # The export that stands in for the guest permits no block_resize.
