@@ -7,7 +7,8 @@
 **Cause.** The switching member has no session. The status counted it as connected only while k others were, although requests wait for such a switch.
 
 **Fix.** The status also counts it for as long as no request expires for the switch.
+Disk and volume commands still failed with "3 members are reachable" after that first fix. They now wait for such a switch, for up to `io_timeout`.
 
 **Cost.** If a disk fails during the switch, the status shows the outage only when that wait ends.
 
-**Test.** `DiskSwitchTest.SwitchIsNoOutageWhilePOthersAreDead`.
+**Tests.** `DiskSwitchTest.SwitchIsNoOutageWhilePOthersAreDead` and `CommandsWaitForASwitchWhilePOthersAreDead`.

@@ -298,6 +298,22 @@ TEST_F(UnreadableCopyTest, ReadableDiskReplacesTheTarget) {
   set_.verify_volumes();
 }
 
+TEST(DiskSwitchTest, CommandsWaitForASwitchWhilePOthersAreDead) {
+  for (const bool is_disk_command : {true, false}) {
+    TestSet set(4, 2);
+    set.create_full_volume();
+    for (const uint32_t member : {1, 2}) set.remove_member(member);
+    set.get_disk(0).set_delay_function([](const OperationInfo&) { return Duration(20ms); });
+    set.replace_member(0);
+    set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+    Controller& controller = set.get_controller();
+    EXPECT_EQ(set.call(is_disk_command ? controller.replace_disk(1, set.get_cluster().add_disk(), {})
+                                       : controller.rename_volume("full", "renamed")),
+              Status())
+        << "is_disk_command: " << is_disk_command;
+  }
+}
+
 TEST(DiskSwitchTest, CopyBecomesTheMemberWhileOnlyItsSourceCouldTakeASpareFragment) {
   verify_switch_under_load(3, 1);
   verify_switch_under_load(4, 2);

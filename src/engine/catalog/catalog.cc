@@ -216,7 +216,7 @@ Task<Status> Catalog::wait_for_turn(TimePoint deadline) {
   } while (
       co_await array_.sessions.wait_for_command(array_.sessions.changed, has_quorum,
                                                 std::min(deadline, get_time() + context_.options.absence_timeout)) ||
-      context_.scope.is_stopped());
+      context_.scope.is_stopped() || (array_.sessions.is_quorum_awaited() && get_time() < deadline));
   co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of a volume needs {}",
                        array_.sessions.get_connected_members().get_count(), layout_.data_count);
 }

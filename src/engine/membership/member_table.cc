@@ -181,7 +181,8 @@ Task<Result<MemberTable::ChangeLock>> MemberTable::lock_changes() {
     return sessions.has_quorum() || !is_connecting;
   };
   co_await context.scope.wait_until(sessions.changed, is_quorum_decided, get_time() + context.options.absence_timeout);
-  if (!co_await context.scope.wait_until(sessions.changed, [this] { return !is_changing_; }, context.get_io_deadline()))
+  const auto is_idle = [this] { return !is_changing_ && !sessions.is_quorum_awaited(); };
+  if (!co_await context.scope.wait_until(sessions.changed, is_idle, context.get_io_deadline()))
     co_return context.make_wait_error("another change of membership");
   if (!sessions.has_quorum()) {
     co_return make_error(ErrorCode::kUnavailable, "{} members are reachable, and a change of membership needs {}",

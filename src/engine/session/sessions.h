@@ -96,6 +96,8 @@ class Sessions {
   }
   // Whether no request expires for the switch of `member`, as of the last update_switch_wait(). It needs no executor.
   bool is_switch_awaited(uint32_t member) const { return is_switch_awaited_ && member == switching_member_; }
+  // Whether the quorum is missing, and such a switch is expected to restore it.
+  bool is_quorum_awaited() const { return is_switch_awaited_ && !has_quorum(); }
   void update_switch_wait() { is_switch_awaited_ = is_waiting_for_switch(get_time()); }
   // The next time at which try_expire_request() is to be called.
   TimePoint get_wake_time(TimePoint deadline, TimePoint now) const {
