@@ -18,3 +18,6 @@ until the returning disk has connected or failed. The status names the row of th
 A row beyond the cursors of both disks is on neither, as in any rebuild.
 
 **Tests.** `OtherDiskReplayTest.WriteDuringTheSwitchReachesOneOfTheDisks`, `OverlayTest.PendingParityStaysDirtyOnceALaterBatchHasOmittedIt` and `LogMemberWaitTest.*`.
+
+**The same at the end of a copy.** An independent tester (a model) of the switches completed a copy whose source was out of sync. That source becomes no alternate, so the writes of the switch
+were omitted on the complete target. A complete disk now also omits none until it has connected or failed. Test: `DiskSwitchTest.CompleteCopyMissesNoWriteWhileItsSourceIsOutOfSync`.

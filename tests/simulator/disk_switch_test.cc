@@ -298,6 +298,25 @@ TEST_F(UnreadableCopyTest, ReadableDiskReplacesTheTarget) {
   set_.verify_volumes();
 }
 
+TEST(DiskSwitchTest, CompleteCopyMissesNoWriteWhileItsSourceIsOutOfSync) {
+  ClusterOptions options = limit_rebuild_rate(make_cluster_options(3, 1), 1s);
+  options.engine.spare_timeout = 60s;
+  TestSet set(options);
+  set.create_full_volume();
+  SimulatedDisk& source = set.get_disk(0);
+  SimulatedDisk& target = set.replace_member(0);
+  target.set_delay_function([](const OperationInfo&) { return Duration(2ms); });
+  set.start_load(8, 500us);
+  wait_for_quarter(set, 0, 1);
+  source.power_off();
+  set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
+  const uint64_t caught_up_row_count = set.get_status().counters.at("caught_up_rows");
+  set.wait_until([&](const SetStatus&) { return has_member_disk(set, 0, target); });
+  EXPECT_EQ(set.get_status().counters.at("caught_up_rows"), caught_up_row_count);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.verify_set();
+}
+
 TEST(DiskSwitchTest, CommandsWaitForASwitchWhilePOthersAreDead) {
   for (const bool is_disk_command : {true, false}) {
     TestSet set(4, 2);

@@ -153,7 +153,10 @@ void Membership::update_invalidatable_slots() {
     Member& member = table_.get_member(slot);
     if (member.get_sync_state() != SyncState::kOmittable) continue;
     // A write would invalidate its row on both disks of a member that is between two sessions for a switch (M13).
-    if (validity_.has_tracking_slot(slot) &&
+    // The source of a complete copy is no alternate.
+    const bool is_complete =
+        slot != layout_.get_incoming_slot() && validity_.count_current_rows(slot) == layout_.get_row_count();
+    if ((validity_.has_tracking_slot(slot) || is_complete) &&
         (member.is_in_state(ConnectionState::kAssigned) || member.is_in_state(ConnectionState::kConnecting))) {
       continue;
     }
