@@ -12,6 +12,7 @@ was still accepted without consent. So was a member with dirty rows.
 **Fix.** If any disk of the set is not listed, `adopt` reads the state log and counts each row's valid blocks on the listed disks. At the first row with fewer than k, it writes nothing,
 names the unlisted disks and requires `--accept-data-loss`.
 
-**Cost.** One pass over the rows in memory, not measured at the real size. It also asks if the unlisted disks lack that row too.
+**Cost.** One pass over the rows in memory. An independent tester (a model) of the switches measured 72 s for it on sparse 7.68 TB disks, so it now skips each range that k listed members
+have without a mark, and that `adopt` takes 1 s. It also asks if the unlisted disks lack that row too.
 
 **Tests.** `ReplacedDiskTest.AdoptionNeedsConsentIfOneOfKDisksIs*`; those of the replacement and of the member fail without the second fix. `AdoptionNeedsNoConsentIfKOtherDisksHaveTheDirtyRows` is the control.

@@ -100,6 +100,16 @@ std::vector<std::string> list_unlisted_disks(const Checkpoint& checkpoint,
   return addresses;
 }
 
+// Those of `members` that have all of `rows` behind their cursor and without a mark.
+uint32_t count_unmarked_members(const Validity& validity, BitMask members, RowRange rows) {
+  uint32_t member_count = 0;
+  for (const uint32_t member : members) {
+    const auto has_mark = [&](RowMark mark) { return validity.count_marks(member, mark, rows) != 0; };
+    if (rows.end <= validity.get_cursor(member) && std::ranges::none_of(kRowMarks, has_mark)) ++member_count;
+  }
+  return member_count;
+}
+
 // The unlisted disks cannot join the adopted set, so the loss of a row with fewer than k listed blocks would be final.
 Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assembly, const std::vector<FoundDisk>& disks,
                                 std::vector<std::string> unlisted_addresses) {
@@ -123,7 +133,14 @@ Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assemb
   BitMask listed_members;
   for (const auto& entry : assembly.disk_by_member) listed_members.insert(entry.first);
   const uint64_t row_count = layout.get_row_count();
+  // A disk has billions of rows, so a range is skipped if k listed members have all of it.
+  constexpr uint64_t kCheckedRowCount = 65536;
   for (uint64_t row = 0; row < row_count; ++row) {
+    if (const RowRange rows{row, std::min(row + kCheckedRowCount, row_count)};
+        row % kCheckedRowCount == 0 && count_unmarked_members(validity, listed_members, rows) >= layout.data_count) {
+      row = rows.end - 1;
+      continue;
+    }
     const BitMask invalid_members = listed_members & validity.get_invalid_members(row);
     if ((listed_members - invalid_members).get_count() >= layout.data_count) continue;
     co_return make_error(ErrorCode::kFailedPrecondition,
