@@ -73,6 +73,23 @@ TEST_F(FormerDiskFailureTest, CopyTimeoutKeepsATargetWithMoreRowsThanItsSource) 
   EXPECT_EQ(set_.read_blocks(volume_, volume_.size / kBlockSize - 32, 32), Status());
 }
 
+TEST_F(FormerDiskFailureTest, WriteAfterAFailedSwitchReachesTheReplacement) {
+  start_partial_rebuild(75);
+  original_.power_on();
+  ASSERT_TRUE(set_.get_scheduler().run_until(
+      [this] { return set_.get_scheduler().get_counters()["event.disk_restored"] == 1; }, 3s));
+  original_.power_off();
+  set_.require_ok(set_.write_blocks(volume_, 0, 32));
+  set_.wait_until_destaged();
+  set_.run_for(50ms);
+  for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
+  original_.power_on();
+  set_.run_for(3s);
+  const Status status = set_.read_blocks(volume_, 0, 32);
+  // journal/bugs/write-after-a-failed-switch-reaches-neither-disk.md
+  expect_known_bug("neither disk has the write", [&] { EXPECT_EQ(status, Status()) << "neither disk has the write"; });
+}
+
 TEST_F(FormerDiskFailureTest, RebuiltRowsStayReadableAfterAFailureBetweenTrialCheckpointAndSwitch) {
   ASSERT_NO_FATAL_FAILURE(fail_original_after_trial_checkpoint());
   set_.run_for(3s);
