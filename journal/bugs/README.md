@@ -27,7 +27,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A guest that returns to a host stays fenced there](cancelled-migration-lifts-a-fence.md) | `test_guest_on_a_fenced_host_replaces_its_connection_before_its_first_write[False]`, `test_guest_returns_to_the_host_of_a_late_write` |
 | [A guest that has not written yet is fenced](replaced-client-is-forgotten.md) | `test_guest_writes_after_64_later_clients` |
 | [The upgrade fences a guest](ended-process-refuses-the-only-client.md) | `test_guest_that_grew_its_disk_beside_a_fence_writes_after_the_upgrade` |
-| [A guest whose qcow2 image has a backup's bitmap can fail to start](write-precedes-the-start-notification.md) | `test_guest_that_writes_before_its_start_notification_starts_on_a_fenced_host` |
+| [A guest whose qcow2 image has a backup's bitmap can fail to start](write-precedes-the-start-notification.md) | `test_guest_that_writes_before_its_start_notification_starts_after_a_kill`, `test_guest_that_writes_before_its_start_notification_starts_on_a_fenced_host` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
 | [The recomputation of lost checksums stops](undetermined-row-stops-the-recomputation.md) | `UndeterminedWriteTest.LaterRowsGetTheirChecksums` |
 | [A disk failure during a write to a damaged row can fail all writes](held-home-write-stops-all-writes.md) | `HeldWideRowTest.IntactRowsStayWritable` |

@@ -46,7 +46,7 @@ struct AccessGrant {
   uint32_t node_id = 0;        // compute_node_id() of its first write, or of its last request once it is closed.
   bool has_no_cookie = false;  // It is closed, and has sent no request or only cookies of zero, which QEMU never uses.
   bool is_admission_cancelled = false;
-  bool has_read_header = false;              // It has read an image's header, as QEMU does when it opens one.
+  bool has_read_header = false;              // It has read offset 0, as QEMU does when it opens an image.
   bool needs_probe = false;                  // Its next write needs acquire_write_access(), even with `may_write`.
   bool needs_record = false;                 // The replies to its writes wait for record_writer().
   Duration expired_wait_time{};              // Of its last wait for the record, if that has failed.
@@ -58,7 +58,6 @@ struct AccessGrant {
   bool may_reconnect = false;         // It held the name, and ended without NBD_CMD_DISC.
   bool is_open = false;               // It has finished its handshake, and may send requests.
   bool is_writer = false;             // It has begun to write for the volume's writer.
-  bool precedes_claim = false;        // A connection has become the writer since its handshake.
   bool has_start = false;             // A start notification has followed it.
   bool may_have_predecessor = false;  // At that time, an earlier process of its name had not exited properly.
   bool was_name_in_use = false;       // The same at its handshake.
@@ -153,7 +152,6 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   Task<Status> wait_for_writer_to_leave(std::shared_ptr<AccessGrant> grant, std::string writer);
   // `get_activity` runs with the mutex held.
   Task<bool> detect_live_client(TimePoint start_time, std::function<ClientActivity()> get_activity);
-  void detect_early_write(AccessGrant& grant);
   Task<> lift_fence_of_ended_process(std::shared_ptr<AccessGrant> grant);
   Task<> fence_duplicate_name(std::shared_ptr<AccessGrant> grant);
   Task<> detect_predecessor(std::shared_ptr<AccessGrant> grant);

@@ -52,7 +52,6 @@ Task<Status> ExportedVolume::acquire_write_access(std::shared_ptr<AccessGrant> g
 Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   const std::string& name = grant->client_name;
   grant->node_id = compute_node_id(grant->transport->get_last_cookie());
-  detect_early_write(*grant);
   co_await lift_fence_of_ended_process(grant);
   co_await detect_predecessor(grant);
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_guests_to_leave(grant));
@@ -109,22 +108,6 @@ Task<Status> ExportedVolume::become_writer(std::shared_ptr<AccessGrant> grant) {
   }
   grant->may_write = grant->needs_record = true;
   co_return Status();
-}
-
-// QEMU writes while it opens a qcow2 image with a persistent bitmap, and sends its start notification only if that
-// succeeds. Its read of the header stands for the notification, if its node shows that it is no replaced process.
-void ExportedVolume::detect_early_write(AccessGrant& grant) {
-  const std::lock_guard lock(mutex_);
-  const std::string& name = grant.client_name;
-  if (!grant.has_read_header || grant.has_start || grant.precedes_claim || grant.is_superseded) return;
-  if (grant.node_id == 0 || has_replaced_node(grant) || !record_.has_guest_label(name)) return;
-  const auto is_other = [&](const AccessGrant& other) { return &other != &grant; };
-  if (record_.fenced_clients.empty() || is_started_guest(name) || has_open_grant(name, is_other)) return;
-  // A replaced destination has no stored node, and reads the header again at the end of its migration.
-  if (record_.is_fenced(name) ? !record_.writer.empty() : has_open_grant(record_.writer)) return;
-  add_started_guest(name);
-  grant.has_start = false;  // For try_identify_writer().
-  apply_record();
 }
 
 // A start notification ends no fence while an earlier connection is open. That may be half-open, as after a power loss.
@@ -261,7 +244,6 @@ void ExportedVolume::claim_volume(AccessGrant& grant) {
   // The older ones are the client's abandoned connections, or those of a second process with its name.
   bool is_newer = false;
   for (const std::shared_ptr<AccessGrant>& other : grants_) {
-    other->precedes_claim = true;
     if (other->client_name != name || !other->has_one_connection || !grant.has_one_connection) continue;
     other->has_lifted_fence = false;
     if (other.get() == &grant) {

@@ -78,8 +78,7 @@ Task<Status> VolumeExport::run_first_write(Task<Status> write) {
 }
 
 Task<Status> VolumeExport::read_bytes(uint64_t offset, MutableBytes buffer) {
-  // QEMU reads 112 bytes of a qcow2 header, whereas a guest reads whole sectors.
-  if (offset == 0 && buffer.size() % 512 != 0) grant_->has_read_header = true;
+  if (offset == 0) grant_->has_read_header = true;
   return run_request({RequestKind::kRead, buffer.size()}, volume_->read_bytes(offset, buffer, queue_duration_));
 }
 

@@ -1,11 +1,13 @@
 """Expected failures for the README's known issues of the writer rule. A failed assertion is a real failure."""
 
+import errno
+
 import pytest
 
 from daemon_support import run_json
 from raw_client import RawClient
 from stored_set import load_images, start_on_images
-from test_single_writer import HOSTS, restart_controller, write_value
+from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, write_value
 from test_writer_fences import (MAX_REPLACED_CLIENT_COUNT, deliver_late_first_write, start_proxied_guest,
                                 wait_for_connection_count)
 from test_writer_processes import (OTHER_HEAP_INDEX, check_write_access, end_source_after_close_of_destination,
@@ -33,6 +35,11 @@ class UnexpectedWriteError(Exception):
 def check_write_refusal(client):
     if write_value(client, 2) == 0:
         raise UnexpectedWriteError
+
+
+def check_node_write_access(client, node_index):
+    if error := write_from_node(client, node_index):
+        raise OSError(error, "the write failed")
 
 
 @expect_wrong_admission("it looks like the exit of a guest whose second start was killed")
@@ -128,6 +135,22 @@ def test_proper_exit_after_a_proxy_close_releases_the_volume(cluster, uri, cause
 
 
 @expect_wrong_refusal("it looks like a replaced guest that reads its header again after a migration")
+@pytest.mark.parametrize("host", ["127.0.0.1", HOSTS[0]])
+@pytest.mark.parametrize("sends_start", [False, True])
+def test_guest_that_writes_before_its_start_notification_starts_after_a_kill(cluster, uri, host, sends_start):
+    leave_fence_after_kill(cluster, uri)
+    for node_index in (2 * OTHER_HEAP_INDEX, 3 * OTHER_HEAP_INDEX):
+        guest = open_qcow2_image(uri, host)
+        check_node_write_access(guest, node_index)
+        if sends_start:
+            send_start_notification(f"{uri}+vm1", host)
+        assert [write_value(RawClient(f"{uri}+tmp-1"), 2), write_from_node(guest, node_index)] == [errno.EPERM, 0]
+        guest.disconnect()
+        wait_for_connection_count(cluster, 0)
+        assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, ["127.0.0.1+vm1"])
+
+
+@expect_wrong_refusal("it looks like a replaced guest that reads its header again after a migration")
 @pytest.mark.parametrize("cause", ["no_node", "killed_writer"])
 def test_guest_that_writes_before_its_start_notification_starts_on_a_fenced_host(cluster, uri, cause):
     leave_fence_after_kill(cluster, uri)
@@ -136,8 +159,7 @@ def test_guest_that_writes_before_its_start_notification_starts_on_a_fenced_host
         return
     assert write_value(start_proxied_guest(f"{uri}+vm1", HOSTS[0]), 1) == 0
     wait_for_connection_count(cluster, 0)
-    if error := write_from_node(open_qcow2_image(uri), 2 * OTHER_HEAP_INDEX):
-        raise OSError(error, "the write failed")
+    check_node_write_access(open_qcow2_image(uri), 2 * OTHER_HEAP_INDEX)
 
 
 @expect_wrong_refusal("it looks like an idle destination after a proxy's reload")

@@ -314,19 +314,27 @@ def leave_fence_after_kill(cluster, uri):
     assert show_volume(cluster)["fenced_clients"] == ["127.0.0.1+vm1"]
 
 
-@pytest.mark.parametrize("host", ["127.0.0.1", HOSTS[0]])
-@pytest.mark.parametrize("sends_start", [False, True])
-def test_guest_that_writes_before_its_start_notification_starts_after_a_kill(cluster, uri, host, sends_start):
-    leave_fence_after_kill(cluster, uri)
-    for node_index in (2 * OTHER_HEAP_INDEX, 3 * OTHER_HEAP_INDEX):
-        guest = open_qcow2_image(uri, host)
-        assert write_from_node(guest, node_index) == 0
-        if sends_start:
-            send_start_notification(f"{uri}+vm1", host)
-        assert [write_value(RawClient(f"{uri}+tmp-1"), 2), write_from_node(guest, node_index)] == [errno.EPERM, 0]
-        guest.disconnect()
-        wait_for_connection_count(cluster, 0)
-        assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, ["127.0.0.1+vm1"])
+@pytest.mark.parametrize("cause", ["restart", "proxy"])
+@pytest.mark.parametrize("is_successor_running", [False, True])
+def test_replaced_guest_that_reads_its_header_again_stays_fenced(cluster, uri, cause, is_successor_running):
+    """QEMU reads the header when it activates an image, as at the end of a migration. It has never written."""
+    outdated_process = start_proxied_guest(f"{uri}+vm1")
+    read_from_node(outdated_process, 1)
+    successor = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_from_node(successor, OTHER_HEAP_INDEX) == 0
+    successor.disconnect()
+    wait_for_connection_count(cluster, 1)
+    RawClient(f"{uri}+reader").disconnect()  # This handshake waits until the changed record is stored.
+    if cause == "restart":
+        restart_controller(cluster)
+    else:
+        outdated_process.close()
+    wait_for_connection_count(cluster, 0)
+    if is_successor_running:
+        successor = start_proxied_guest(f"{uri}+vm1", HOSTS[0])
+    assert write_from_node(open_qcow2_image(uri), 1) == errno.EPERM
+    if is_successor_running:
+        assert write_from_node(successor, 2 * OTHER_HEAP_INDEX) == 0
 
 
 @pytest.mark.parametrize("cause", ["sector_read", "replaced_node", "no_node", "later_writer", "idle_writer"])
