@@ -6,21 +6,11 @@
 #include "base/archive.h"
 #include "engine/checkpoint/checkpointer.h"
 #include "engine/takeover/takeover.h"
+#include "simulator/edit_checkpoint.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
 namespace {
-
-std::vector<uint8_t> read_state_log(SimulatedDisk& disk, const Superblock& superblock) {
-  const uint64_t offset = superblock.get_state_log_offset();
-  std::vector<uint8_t> log;
-  while (log.size() < superblock.checkpoint.state_log_length) {
-    const uint8_t* const content = get_content(disk.get_media().get_block((offset + log.size()) / kBlockSize));
-    log.insert(log.end(), content, content + kBlockSize);
-  }
-  log.resize(superblock.checkpoint.state_log_length);
-  return log;
-}
 
 // The checkpointer of a 2+1 set of 7.68 TB disks, of which only the superblocks and the state logs exist.
 // The parameter is the seed.

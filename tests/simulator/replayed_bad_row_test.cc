@@ -2,6 +2,7 @@
 // checksums (A7).
 #include <gtest/gtest.h>
 
+#include "engine/format/erasure_code.h"
 #include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
 #include "simulator/edit_checkpoint.h"
@@ -14,6 +15,7 @@ namespace {
 
 class ReplayedBadRowTest : public testing::Test {
  protected:
+  explicit ReplayedBadRowTest(ClusterOptions options = make_cluster_options(4, 2)) : set(options) {}
   // With `changes_catalog`, the catalog has an untrimmed record too, whose commit a checkpoint proves.
   void crash_with_untrimmed_intent(bool changes_catalog) {
     set.get_disk(home.member_index).set_delay_function([this](const OperationInfo& operation) {
@@ -45,6 +47,13 @@ class ReplayedBadRowTest : public testing::Test {
       disk.add_read_fault(layout.get_row_offset(table_rows.begin) / kBlockSize, table_rows.get_count(), {});
     }
   }
+  void lose_checksums_during_media_errors(std::initializer_list<uint32_t> positions) {
+    start_read_with_media_errors(positions);
+    set.wait_until([](const SetStatus& status) { return status.bad_block_count > 1; });
+    set.run_for(2s);
+    crash_with_unreadable_checksums();
+    set.restart_and_accept_checksum_loss();
+  }
   // The checkpoint of an earlier release is decoded with has_lost_catalog_record unless it has stopped cleanly.
   void recover_from_crash_of_earlier_release() {
     ASSERT_NO_FATAL_FAILURE(crash_with_untrimmed_intent(/*changes_catalog=*/false));
@@ -60,7 +69,7 @@ class ReplayedBadRowTest : public testing::Test {
     set.run_for(5s);
   }
 
-  TestSet set{4, 2};
+  TestSet set;
   VolumeModel& volume = set.create_full_volume();
   const Layout layout = read_superblock(set.get_disk(0))->layout;
   const Home home = set.find_home(volume, 0);
@@ -120,13 +129,6 @@ class DiscardedNeighborTest : public ReplayedBadRowTest {
     ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
     set.complete_scrub();
     ASSERT_EQ(set.get_status().bad_block_count, 1);
-  }
-  void lose_checksums_during_media_errors(std::initializer_list<uint32_t> positions) {
-    start_read_with_media_errors(positions);
-    set.wait_until([](const SetStatus& status) { return status.bad_block_count > 1; });
-    set.run_for(2s);
-    crash_with_unreadable_checksums();
-    set.restart_and_accept_checksum_loss();
   }
   void expect_only_discarded_block_lost() {
     EXPECT_EQ(set.get_status().bad_block_count, 1);
@@ -188,6 +190,23 @@ TEST_F(DiscardedNeighborTest, ParityConfirmsNoBlockOfASecondDiscard) {
   EXPECT_EQ(set.get_status().bad_block_count, 4);
 }
 
+// journal/bugs/earlier-discard-makes-a-loss-final.md
+TEST_F(DiscardedNeighborTest, ParityRestoresABlockBesideThreeReturnedPlaceholders) {
+  start_read_with_media_errors({1, 2, 4, 5});
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 3; });
+  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  end_media_errors();
+  set.complete_scrub();
+  start_read_with_media_errors({0, 1, 2, 3});
+  set.complete_scrub();
+  ASSERT_EQ(set.get_status().bad_block_count, 4);
+  lose_checksums_during_media_errors({});
+  end_media_errors();
+  set.complete_scrub();
+  expect_known_bug("the block stays bad",
+                   [this] { EXPECT_EQ(set.get_status().bad_block_count, 3) << "the block stays bad"; });
+}
+
 // Nothing tells which of the three blocks is wrong, and the recomputation gives each of them kLostEntry.
 TEST_F(DiscardedNeighborTest, RepairOverwritesNoBlockWithoutConsent) {
   lose_checksums_during_media_errors({1, 2, 3});
@@ -202,6 +221,87 @@ TEST_F(DiscardedNeighborTest, RepairOverwritesNoBlockWithoutConsent) {
   set.run_for(40s);
   EXPECT_EQ(set.get_status().bad_block_count, 4);
   EXPECT_TRUE(read_stored_block() == expected_block);
+}
+
+// The row as a write of 3.0.0 leaves it during media errors: the block at position 2 is lost and unreadable, and has
+// its original bytes, but the parities encode a placeholder of zeros for it.
+class EncodedPlaceholderTest : public ReplayedBadRowTest {
+ protected:
+  using ReplayedBadRowTest::ReplayedBadRowTest;
+  void SetUp() override {
+    start_read_with_media_errors({2, 4, 5});
+    set.complete_scrub();
+    ASSERT_EQ(set.get_status().bad_block_count, 1);
+    set.run_for(2s);
+    set.crash_controller();
+    set.run_for(10ms);
+    const uint8_t* const original = get_content(get_row_disk(2).get_media().get_block(home.disk_block));
+    for (const uint32_t position : layout.get_parity_positions()) {
+      DiskMedia& media = get_row_disk(position).get_media();
+      const Block parity = Block::copy_from(get_content(media.get_block(home.disk_block)));
+      CodewordBuffers buffers{};
+      buffers[position] = parity.data();
+      ErasureCode(layout.data_count, layout.parity_count)
+          .add_to_parity(2, original, BitMask{uint64_t{1} << position}, buffers);
+      media.overwrite_block(home.disk_block, parity);
+      get_row_disk(position).clear_read_faults();
+    }
+    const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
+      edit_marks(set, disk, [&](Validity& validity) {
+        validity.set_codeword_intact(row, false);
+        for (const uint32_t position : layout.get_parity_positions())
+          validity.remove_mark(layout.get_member(row, position), RowMark::kRepairable, row);
+      });
+    }
+    set.restart_controller();
+  }
+  // The model fails the test if a successful read has wrong content.
+  bool is_readable(uint32_t position) { return set.read_blocks(volume, position * layout.strip_block_count).ok(); }
+};
+
+TEST_F(EncodedPlaceholderTest, DiscardDecodesNoRestorableBlockFromTheOriginalBytes) {
+  for (const uint32_t position : {4, 5}) get_row_disk(position).add_read_fault(home.disk_block, 1, {});
+  crash_with_unreadable_checksums();
+  set.restart_and_accept_checksum_loss();
+  set.complete_scrub();
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 4; });
+  start_read_with_media_errors({0, 1});
+  set.complete_scrub();
+  end_media_errors();
+  discard_bad_blocks(set);
+  for (const uint32_t position : layout.get_data_positions())
+    EXPECT_EQ(is_readable(position), position >= 2) << "position=" << position;
+}
+
+TEST_F(EncodedPlaceholderTest, DiscardDecodesNoRestorableBlockFromABlockThatItsEntryHasRestored) {
+  for (const uint32_t position : {1, 5}) get_row_disk(position).get_media().set_media_error(home.disk_block);
+  set.complete_scrub();
+  ASSERT_EQ(set.get_status().bad_block_count, 2);
+  end_media_errors();
+  ASSERT_TRUE(is_readable(2));
+  crash_with_unreadable_checksums();
+  set.restart_and_accept_checksum_loss();
+  end_media_errors();
+  discard_bad_blocks(set);
+  for (const uint32_t position : layout.get_data_positions())
+    EXPECT_EQ(is_readable(position), position != 1) << "position=" << position;
+}
+
+class UncheckedEncodedPlaceholderTest : public EncodedPlaceholderTest {
+ protected:
+  UncheckedEncodedPlaceholderTest() : EncodedPlaceholderTest(remove_checksums(make_cluster_options(4, 2))) {}
+};
+
+TEST_F(UncheckedEncodedPlaceholderTest, ReturnedBlockLeavesOneCodewordBesideARestorableBlock) {
+  start_read_with_media_errors({0, 1});
+  set.complete_scrub();
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 3; });
+  for (const uint32_t position : {1, 2}) get_row_disk(position).clear_read_faults();
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 1; });
+  set.run_for(5s);
+  set.remove_member((home.member_index + 3) % layout.get_member_count());
+  for (const uint32_t position : {1, 2, 3}) EXPECT_TRUE(is_readable(position)) << "position=" << position;
 }
 
 }  // namespace

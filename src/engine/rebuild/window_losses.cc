@@ -59,6 +59,12 @@ void Window::handle_unknown_blocks(Row& row) {
   mark_lost(row, new_losses);
   if (!verdict.contradicted.is_empty()) array_.validity.remove_restorable_marks(row.row);
   if (!is_intact) add_marks(row, select_restorable_positions(row, new_losses), RowMark::kRestorable);
+  // The parities may encode a placeholder for a returned block, so the verdict's codeword replaces the stored one.
+  const BitMask restored = verdict.known & row.marked_lost;
+  if (!is_intact && !verdict.is_codeword_confirmed &&
+      array_.get_marked_positions(row.row, restored, RowMark::kRestorable) != restored) {
+    array_.validity.remove_restorable_marks(row.row);
+  }
   mark_invalid(row.row, verdict.contradicted, RowMark::kContradicted);
   row.has_deferred_marks = true;
   row.writable = verdict.known;

@@ -9,6 +9,10 @@ namespace ecvol {
 namespace {
 // A block may change faster than its member can be read, so further waits of a window exclude the destages.
 constexpr int kMaxAdmittingWaitCount = 4;
+
+bool is_confirmed_by_spare_block(const Layout& layout, const RowEvidence& evidence, const RowVerdict& verdict) {
+  return count_confirming_blocks(layout, evidence, evidence.available - verdict.differing) > layout.data_count;
+}
 }  // namespace
 
 Task<> Window::read_rows(BitMask failed_members) {
@@ -146,10 +150,7 @@ RowVerdict Window::compute_verdict(const Row& row, const RowChecksums& checksums
       checksums.check == RowCheck::kParity ||
       (checksums.check == RowCheck::kNone &&
        !((row.marked_lost & evidence.available) - evidence.suspect - evidence.lost).is_empty());
-  if (!needs_spare_block ||
-      count_confirming_blocks(layout_, evidence, evidence.available - verdict.differing) > layout_.data_count) {
-    return verdict;
-  }
+  if (!needs_spare_block || is_confirmed_by_spare_block(layout_, evidence, verdict)) return verdict;
   // Nothing checks these blocks (K11). The operator's consent covers all that do not rest on a distrusted member.
   BitMask unconfirmed = layout_.get_data_positions();
   if (has_consent(row)) {
@@ -237,10 +238,15 @@ void Window::try_verify_restorable_blocks(Row& row) const {
   if (restorable.is_empty() && !needs_codeword) return;
   RowEvidence evidence = row.evidence;
   evidence.lost = {};
-  RowVerdict verdict = restorable.is_empty()
-                           ? verify_row(layout_, array_.context.code, {.check = RowCheck::kNone}, evidence)
-                           : compute_verdict(row, {.check = RowCheck::kParity}, evidence);
-  if (verdict.known != layout_.get_data_positions()) return;
+  // The parities of an earlier release may encode a placeholder for a lost block that has kept its stored value.
+  if (restorable.is_empty()) evidence.doubtful = evidence.doubtful | (evidence.suspect & row.marked_lost);
+  const RowCheck check = restorable.is_empty() ? RowCheck::kNone : RowCheck::kParity;
+  RowVerdict verdict = verify_row(layout_, array_.context.code, {.check = check}, evidence);
+  // For the same reason, the operator's consent does not replace the spare block here.
+  if (verdict.known != layout_.get_data_positions() ||
+      (!restorable.is_empty() && !is_confirmed_by_spare_block(layout_, evidence, verdict))) {
+    return;
+  }
   for (const uint32_t position : first_verdict.known) {
     if (std::memcmp(first_verdict.codeword[position], verdict.codeword[position], kBlockSize) != 0) return;
   }
