@@ -20,3 +20,12 @@ The recomputation then gave the blocks `kLostEntry`. The repair took that for th
 although it has checksums. An overflow drops `restorable` just before it omits or widens damage marks, and those blocks then need their entries.
 
 **Tests.** `DiscardedNeighborTest.*`. All fail without the fix, except `ParityConfirmsNoBlockOfASecondDiscard`, which guards against a confirmed placeholder. The tester's script passes.
+
+**Open: the placeholders have media errors too.** An independent tester (a model) of this fix discarded three blocks of a 4+2 row. All four data blocks then got transient media errors, and `recover` gave up the checksums.
+The fourth block stays bad although all six blocks agree. `bad-block discard --distrusted believe` returned it, but a discard gave such blocks up in some random runs.
+A lost block gets no `unreadable` mark, so a placeholder that has had a media error may be stale. Such blocks confirm nothing if one of them is all zeros, as a placeholder often is.
+
+This was not changed. A disk that has never got the row holds zeros too, so counting them could confirm a wrong block. Giving lost blocks the mark would make `discard` believe their placeholders.
+`DiscardedNeighborTest.ParityRestoresABlockBesideThreeReturnedPlaceholders` is the expected failure.
+
+The operator's consent does not replace the spare block in these rows, because that [gave wrong answers](discard-decoded-a-mixed-codeword.md).

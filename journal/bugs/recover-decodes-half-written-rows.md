@@ -31,6 +31,11 @@ and the entries and witnesses hold only a few hundred bits. Writing the data fir
 **Not built.** With p = 1, a search of the 256 mixtures would pass a wrong block in one of about 2^24 rows, because a single entry checks it. Three missing blocks with p = 3 have 2^24 mixtures.
 The witnesses would avoid both problems, but only if the intent survives. The repair does not use a member that connects after it.
 
+**Open: written data beside torn parities.** An independent tester (a model) of the fifth fix lost one dead member's blocks in a 4+2 set, with the data block new or torn, the intent lost, and the parities both torn, or old and torn.
+The search assumes that each parity sector encodes the stored or the journaled data. An old parity sector beside a new data sector encodes neither, so that sector has no candidate.
+Treating the written block as an erasure decodes a sector in which both parities are old, and a new parity decodes the others, but no spare block tells these cases apart. That leaves three candidates for a sector and up to 6,561 mixtures,
+which one entry of 32 bits would check. A wrong block would pass in one of about 650,000 such rows, so this was not built. `HalfWrittenRowTest.TwoTornParitiesBesideNewDataDecodeADeadMember` is the expected failure.
+
 **A second crash.** The tails pass the lost record only after the repair, so the next recovery repeats it, and a rewritten parity counts as an old one. Ten directed crashes between the parity writes lost nothing.
 `CrashBetweenTheParityWritesOfTheRepairLosesNoBlock` is one of them.
 

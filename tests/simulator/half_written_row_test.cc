@@ -1,7 +1,9 @@
 // The surviving records of a half-written row decode its blocks on dead members, although one record is lost (J16).
 #include <gtest/gtest.h>
 
+#include "engine/format/erasure_code.h"
 #include "simulator/journal_region.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -47,11 +49,25 @@ class HalfWrittenRowTest : public testing::Test {
     return Block::copy_from(get_content(set.get_disk(get_member(position)).get_media().get_block(home.disk_block)));
   }
 
-  // Crashes in a destage of block 0 that has written only the `new_sectors` of each parity, and no data.
-  void crash_with_torn_parities(const std::vector<BitMask>& new_sectors) {
+  // Stores at position 0 the value that the first parity encodes.
+  void store_decoded_first_block() {
+    std::vector<Block> blocks;
+    CodewordBuffers buffers{};
+    for (const uint32_t position : layout.get_all_members())
+      buffers[position] = blocks.emplace_back(copy_stored_block(position)).data();
+    const BitMask target = BitMask::make_prefix(1);
+    ErasureCode(layout.data_count, layout.parity_count)
+        .compute_positions(kBlockSize, BitMask::make_prefix(layout.data_count + 1) - target, buffers, target, buffers);
+    set.get_disk(get_member(0)).get_media().overwrite_block(home.disk_block, blocks.front());
+  }
+
+  // Crashes in a destage of block 0 that has written only the `new_sectors` of each parity, and the data
+  // only with `has_new_data`.
+  void crash_with_torn_parities(const std::vector<BitMask>& new_sectors, bool has_new_data = false) {
     std::vector<Block> parities;
     for (const uint32_t position : layout.get_parity_positions()) parities.push_back(copy_stored_block(position));
     crash_during_destage(/*changed_count=*/1, /*old_positions=*/{0});
+    if (has_new_data) store_decoded_first_block();
     for (uint32_t index = 0; index < layout.parity_count; ++index) {
       const Block new_parity = copy_stored_block(layout.data_count + index);
       for (const size_t sector : new_sectors.at(index))
@@ -139,6 +155,14 @@ TEST_F(HalfWrittenRowTest, DataOfALostIntentDecodesFromATornParity) {
 TEST_F(HalfWrittenRowTest, TwoTornParitiesDecodeADeadMember) {
   crash_with_torn_parities({BitMask{0b1010'0011}, BitMask{0b0001'1001}});
   verify_recovery_without({3});
+}
+
+// journal/bugs/recover-decodes-half-written-rows.md
+TEST_F(HalfWrittenRowTest, TwoTornParitiesBesideNewDataDecodeADeadMember) {
+  crash_with_torn_parities({BitMask{0b1010'0011}, BitMask{0b0001'1001}}, /*has_new_data=*/true);
+  recover_without({3});
+  expect_known_bug("the block is lost",
+                   [this] { EXPECT_EQ(set.read_blocks(volume, get_block(3)), Status()) << "the block is lost"; });
 }
 
 TEST_F(HalfWrittenRowTest, TwoTornParitiesDecodeTwoDeadMembers) {
