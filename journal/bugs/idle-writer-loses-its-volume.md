@@ -16,8 +16,13 @@ an observed close removes. Writers that release 3.0.0 recorded lack it (`test_cl
 A `tmp-` label is the client's own statement that it does not reconnect. Programs of one host without labels send the same handshakes as the connections of one program, such as `nbdcopy`, which must all write.
 
 **A guest that 3.0.0 started.** An independent tester (a model) of the recipes found that a guest which had not written since its start or migration lost even a protected volume at the upgrade, because
-its entry has no mark for an idle guest. A controller that loads the record of a protected volume now takes every started guest for idle, as it does the writer (`test_guest_from_before_the_upgrade_*`).
+its entry has no mark for an idle guest. On a protected volume, a write now takes such a guest for idle, as it does the writer (`test_guest_from_before_the_upgrade_*`).
 The cost is an eviction if such a guest has ended. A real 3.0.0 keeps the entry even after a proper exit without a write, so on unprotected volumes the same rule would refuse clients after a plain upgrade.
+
+**The first attempt at that** marked every started guest of a protected volume as idle when the record was loaded. Another independent tester (a model) found two faults. A `volume protect` after the upgrade had no effect until
+the next restart, so `qemu-io` overwrote the guest's disk. And each restart revived the guests whose end this release had seen: one that was evicted, or the destination of a cancelled migration.
+Now an ended guest's entry has the suffix `e`, so that only those of 3.0.0 have none, and the protection is checked at the write (`test_ended_guest_does_not_keep_a_protected_volume_after_a_restart`).
+The directed test also showed that `volume protect` took up to 1 s to reach the connections that were open already. The command now reloads the volume's attributes.
 
 **Rejected.** Without the prefix, every interrupted `qemu-img` on the printed URI would need an eviction.
 

@@ -28,6 +28,18 @@ Task<Status> resize_volume(const AdminDependencies& dependencies, std::string na
   co_return Status();
 }
 
+Task<Status> set_protection(const AdminDependencies& dependencies, std::string name, bool is_protected) {
+  const auto edit_attributes = [is_protected](VolumeInfo& volume) {
+    volume.attributes.erase(kProtectedAttribute);
+    if (is_protected) volume.attributes.emplace(kProtectedAttribute, "");
+    return Status();
+  };
+  ECVOL_CO_RETURN_IF_ERROR(co_await dependencies.controller.update_volume_attributes(name, edit_attributes));
+  // The writer rule reads the attribute from the ExportedVolume, also for the connections that are open already.
+  std::ignore = co_await dependencies.export_provider.load_volume(name);
+  co_return Status();
+}
+
 }  // namespace
 
 AdminApi::AdminApi(AdminDependencies dependencies)
@@ -84,13 +96,8 @@ void AdminApi::add_volume_operations() {
   for (const bool is_protected : {true, false}) {
     operations_[is_protected ? "volume/protect" : "volume/unprotect"] = [this,
                                                                          is_protected](RequestArguments& arguments) {
-      const auto edit_attributes = [is_protected](VolumeInfo& volume) {
-        volume.attributes.erase(kProtectedAttribute);
-        if (is_protected) volume.attributes.emplace(kProtectedAttribute, "");
-        return Status();
-      };
-      return run_change(
-          arguments, controller_.update_volume_attributes(arguments.read_value<std::string>("name"), edit_attributes));
+      return run_change(arguments,
+                        set_protection(dependencies_, arguments.read_value<std::string>("name"), is_protected));
     };
   }
   operations_["catalog/restore"] = [this](RequestArguments& arguments) -> Result<Json> {

@@ -64,9 +64,6 @@ void ExportedVolume::reset_record(WriterRecord record) {
   record_ = stored_record_ = submitted_record_ = std::move(record);
   if (!has_same_candidates) {
     candidates_ = record_.candidates;
-    // Release 3.0.0 stored an idle guest like an ended one.
-    for (WriterCandidate& candidate : candidates_)
-      candidate.may_be_idle |= candidate.is_guest && info_.attributes.contains(kProtectedAttribute);
     if (!is_shared()) record_.fence_unlisted_candidates();
   }
   store_error_ = {};

@@ -505,7 +505,9 @@ void ExportedVolume::add_grant_candidate(const AccessGrant& grant) {
 
 void ExportedVolume::set_candidate_idle(const std::string& client_name, bool may_be_idle) {
   for (WriterCandidate& candidate : candidates_) {
-    if (candidate.is_guest && candidate.client_name == client_name) candidate.may_be_idle = may_be_idle;
+    if (!candidate.is_guest || candidate.client_name != client_name) continue;
+    candidate.may_be_idle = may_be_idle;
+    candidate.is_state_unknown = false;
   }
 }
 
@@ -691,7 +693,9 @@ Task<Status> ExportedVolume::wait_for_guests_to_leave(std::shared_ptr<AccessGran
       if (have_same_label(candidate.client_name, name) || (is_later && !record_.has_guest_label(candidate.client_name)))
         continue;
       Duration silence = query_client_silence(candidate.client_name, *grant->executor);
-      if (silence == Duration::max() && candidate.may_be_idle) silence = {};
+      const bool may_be_idle =
+          candidate.may_be_idle || (candidate.is_state_unknown && info_.attributes.contains(kProtectedAttribute));
+      if (silence == Duration::max() && may_be_idle) silence = {};
       if (silence >= activity.silence) continue;
       activity = {silence, true};
       guest_name = candidate.client_name;

@@ -30,6 +30,8 @@ constexpr std::string_view kProvisionalSuffix = "\tprovisional";
 // Marks a candidate that has sent no start notification.
 constexpr char kOpenedSuffix[] = "\to";
 constexpr char kMayBeIdleSuffix[] = "\ti";
+// Marks a guest without WriterCandidate::may_be_idle. An entry without a suffix is of format version 3.
+constexpr char kEndedSuffix[] = "\te";
 constexpr int kNodeIdShift = 16;
 // Between the ids of two nodes of one process, for a heap of 1 GiB.
 constexpr uint32_t kMaxNodeIdDistance = 1U << (30 - kNodeIdShift);
@@ -119,7 +121,9 @@ WriterRecord WriterRecord::parse_attributes(const VolumeAttributes& attributes) 
     for (absl::string_view line : absl::StrSplit(entry->second, '\n')) {
       const bool is_guest = !absl::ConsumeSuffix(&line, kOpenedSuffix);
       const bool may_be_idle = absl::ConsumeSuffix(&line, kMayBeIdleSuffix);
-      record.candidates.push_back({normalize_client_name(std::string(line)), is_guest, may_be_idle});
+      const bool has_ended = absl::ConsumeSuffix(&line, kEndedSuffix);
+      record.candidates.push_back({normalize_client_name(std::string(line)), is_guest, may_be_idle,
+                                   /*is_state_unknown=*/is_guest && !may_be_idle && !has_ended});
     }
   }
   if (const auto entry = attributes.find(kCandidateHashesAttribute); entry != attributes.end())
@@ -155,8 +159,12 @@ void WriterRecord::store(VolumeAttributes& attributes) const {
   store_attribute(attributes, kMayBeIdleAttribute, may_writer_be_idle ? "1" : "");
   store_attribute(attributes, kGrowingClientAttribute, growing_client);
   const auto append_candidate = [](std::string* text, const WriterCandidate& candidate) {
-    *text += candidate.client_name + (candidate.may_be_idle ? kMayBeIdleSuffix : "") +
-             (candidate.is_guest ? "" : kOpenedSuffix);
+    *text += candidate.client_name;
+    if (!candidate.is_guest) {
+      *text += kOpenedSuffix;
+    } else if (!candidate.is_state_unknown) {
+      *text += candidate.may_be_idle ? kMayBeIdleSuffix : kEndedSuffix;
+    }
   };
   store_attribute(attributes, kStartedGuestsAttribute, absl::StrJoin(candidates, "\n", append_candidate));
   store_attribute(attributes, kCandidateHashesAttribute, encode_hashes(candidate_hashes));

@@ -32,6 +32,8 @@ struct WriterCandidate {
   std::string client_name;
   bool is_guest = false;     // It has sent a start notification.
   bool may_be_idle = false;  // It is a guest that keeps the volume without a connection.
+  // It is a guest whose entry is of format version 3, which is the same for an idle guest and an ended one.
+  bool is_state_unknown = false;
 };
 
 struct WriterRecord {

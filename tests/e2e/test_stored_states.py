@@ -1,8 +1,9 @@
-"""Sets of format version 3 open whole with placeholders, after a degraded stop during a copy, and with an idle guest.
+"""Sets of format version 3 open whole with placeholders, after a degraded stop during a copy, and with idle guests.
 
 Running this file with the programs of 3.0.0 in ECVOL_BIN_DIR created the archives.
 """
 
+import errno
 import json
 
 import nbd
@@ -14,7 +15,7 @@ from raw_client import RawClient
 from stored_set import (MEMBER_COUNT, PHASE_COUNT, connect_volume, create_filled_cluster, get_expected_volumes,
                         list_different_blocks, load_images, read_images, read_volumes, remove_addresses,
                         start_on_images, store_images, write_phase)
-from test_single_writer import HOSTS, show_volume, start_guest, write_value
+from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
 from test_writer_processes import check_write_access
 
 REPLACED_MEMBER, ABSENT_MEMBER = 1, 4
@@ -102,6 +103,36 @@ def test_guest_that_grew_its_disk_beside_a_fence_writes_after_the_upgrade(start_
     check_write_access(RawClient(f"{cluster.uri}/db+vm1", source_host=HOSTS[1]))
 
 
+def upgrade_set_with_unwritten_guest(start_cluster):
+    cluster = start_on_images(start_cluster, load_images("3_unwritten_guest"))
+    cluster.run_verb("restart", "controller0")
+    cluster.wait_for_state("healthy")
+    return cluster
+
+
+def test_guest_from_before_the_upgrade_keeps_a_protected_volume_until_its_eviction(start_cluster):
+    cluster = upgrade_set_with_unwritten_guest(start_cluster)
+    export_uri = f"{cluster.uri}/db+other"
+    program = RawClient(export_uri)  # This handshake loads the record before the volume is protected, and stores it.
+    cluster.run_admin("volume", "protect", "db")
+    assert write_value(program, 1) == errno.EPERM
+    restart_controller(cluster)
+    assert write_value(RawClient(export_uri), 1) == errno.EPERM
+    for verb in ("evict", "readmit"):
+        cluster.run_admin("volume", verb, "db", "--client", f"{HOSTS[0]}+vm1")
+    restart_controller(cluster)
+    assert write_value(RawClient(export_uri), 1) == 0
+
+
+def create_unwritten_guest_archive():
+    with create_filled_cluster() as cluster:
+        guest = start_guest(cluster.create_volume("db", BLOCK_SIZE) + "+vm1", HOSTS[0])
+        cluster.run_verb("stop", "controller0")
+        guest.close()
+        images = read_images(cluster)
+    store_images("3_unwritten_guest", remove_addresses(images[:MEMBER_COUNT]))
+
+
 def create_guest_archive():
     with create_filled_cluster() as cluster:
         uri = cluster.create_volume("db", BLOCK_SIZE) + "+vm1"
@@ -155,3 +186,4 @@ if __name__ == "__main__":
     create_placeholder_archive()
     create_copy_archive()
     create_guest_archive()
+    create_unwritten_guest_archive()

@@ -8,11 +8,12 @@ from daemon_support import run_json
 from raw_client import RawClient
 from stored_set import load_images, start_on_images
 from test_single_writer import HOSTS, restart_controller, send_start_notification, show_volume, write_value
+from test_stored_states import upgrade_set_with_unwritten_guest
 from test_writer_fences import (MAX_REPLACED_CLIENT_COUNT, deliver_late_first_write, start_proxied_guest,
                                 wait_for_connection_count)
 from test_writer_processes import (OTHER_HEAP_INDEX, check_write_access, end_source_after_close_of_destination,
                                    leave_fence_after_kill, open_qcow2_image, read_from_node, reconnect_guest,
-                                   restart_with_unmarked_guest, write_from_node)
+                                   write_from_node)
 
 
 @pytest.fixture
@@ -79,9 +80,9 @@ def test_writer_from_before_the_upgrade_keeps_the_volume(start_cluster):
 
 
 @expect_wrong_admission("release 3.0.0 stored the same record for an idle guest and an ended one")
-def test_guest_from_before_the_upgrade_keeps_an_unprotected_volume(cluster, uri):
-    restart_with_unmarked_guest(cluster, uri)
-    check_write_refusal(RawClient(f"{uri}+other"))
+def test_guest_from_before_the_upgrade_keeps_an_unprotected_volume(start_cluster):
+    cluster = upgrade_set_with_unwritten_guest(start_cluster)
+    check_write_refusal(RawClient(f"{cluster.uri}/db+other"))
 
 
 @expect_wrong_admission("it looks like a second connection of the writer")

@@ -485,20 +485,20 @@ def test_destination_keeps_the_volume_after_a_proxy_has_closed_its_first_connect
     assert write_value(RawClient(f"{uri}+other"), 4) == 0
 
 
-def restart_with_unmarked_guest(cluster, uri):
-    """The entry of a guest that has closed its connection equals that of an idle one in release 3.0.0."""
-    start_guest(f"{uri}+vm1", HOSTS[0]).close()
+@pytest.mark.parametrize("cause", ["kill", "eviction"])
+def test_ended_guest_does_not_keep_a_protected_volume_after_a_restart(cluster, uri, cause):
+    cluster.run_admin("volume", "protect", "db")
+    guest = start_guest(f"{uri}+vm1", HOSTS[0])
+    if cause == "eviction":
+        assert write_value(guest, 1) == 0
+    guest.close()
     wait_for_connection_count(cluster, 0)
+    if cause == "eviction":
+        for verb in ("evict", "readmit"):
+            cluster.run_admin("volume", verb, "db", "--client", f"{HOSTS[0]}+vm1")
     RawClient(f"{uri}+reader")  # This handshake waits until the changed record is stored.
     restart_controller(cluster)
-
-
-def test_guest_from_before_the_upgrade_keeps_a_protected_volume_until_its_eviction(cluster, uri):
-    cluster.run_admin("volume", "protect", "db")
-    restart_with_unmarked_guest(cluster, uri)
-    assert write_value(RawClient(f"{uri}+other"), 1) == errno.EPERM
-    cluster.run_admin("volume", "evict", "db", "--client", f"{HOSTS[0]}+vm1")
-    assert write_value(RawClient(f"{uri}+other"), 1) == 0
+    assert write_value(RawClient(f"{uri}+other"), 2) == 0
 
 
 def check_that_idle_guest_keeps_volume(cluster, uri):
