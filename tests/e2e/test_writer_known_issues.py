@@ -85,6 +85,19 @@ def test_guest_from_before_the_upgrade_keeps_an_unprotected_volume(start_cluster
     check_write_refusal(RawClient(f"{cluster.uri}/db+other"))
 
 
+@expect_wrong_admission("a resize stores only the writer as `growing_client`")
+def test_guest_that_has_not_written_keeps_the_volume_through_a_grow_with_lost_connections(cluster, uri):
+    read_from_node(start_proxied_guest(f"{uri}+vm1"), 1)
+    wait_for_connection_count(cluster, 0)
+    cluster.run_admin("volume", "resize", "db", "--size", "8MiB")
+    reconnect_guest(uri).close()  # This is the new node.
+    wait_for_connection_count(cluster, 0)
+    read_from_node(old_node := reconnect_guest(uri), 1)
+    old_node.disconnect()
+    wait_for_connection_count(cluster, 0)
+    check_write_refusal(RawClient(f"{uri}+other"))
+
+
 @expect_wrong_admission("it looks like a second connection of the writer")
 def test_second_program_without_a_label_is_refused(uri):
     writer = RawClient(uri)
@@ -172,3 +185,25 @@ def test_exit_after_a_killed_second_start_on_its_host_releases_the_volume(cluste
     guest.disconnect()
     wait_for_connection_count(cluster, 0)
     check_write_access(RawClient(f"{uri}+other"))
+
+
+@expect_wrong_refusal("the switch to one writer only reorders the known processes, and a later one follows them all")
+@pytest.mark.parametrize("event", ["migration", "reboot", "takeover"])
+def test_guest_that_wrote_to_a_shared_volume_keeps_it_through_its_next_start(cluster, uri, event):
+    cluster.run_admin("volume", "set", "db", "--shared")
+    guest = start_proxied_guest(f"{uri}+vm1")
+    for index in range(2):
+        read_from_node(start_proxied_guest(f"{uri}+killed{index}"), 1)
+    wait_for_connection_count(cluster, 1)
+    assert write_value(guest, 1) == 0
+    cluster.run_admin("volume", "set", "db", "--single-writer")
+    if event == "reboot":
+        guest.disconnect()
+        wait_for_connection_count(cluster, 0)
+    new_process = start_proxied_guest(f"{uri}+vm1", "127.0.0.1" if event == "reboot" else HOSTS[0])
+    if event == "migration":
+        guest.disconnect()
+        wait_for_connection_count(cluster, 1)
+    if event == "takeover":
+        restart_controller(cluster)
+    check_write_access(reconnect_guest(uri) if event == "takeover" else new_process)
