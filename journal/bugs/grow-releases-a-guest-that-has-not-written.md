@@ -4,6 +4,7 @@
 
 **Symptom.** A guest had not written since its start, and lost its connection to a restart of the controller or a reload of HAProxy. The grow recipe ran, and a second such loss fell between `blockdev-add` and `blockdev-reopen`.
 `qemu-io` then overwrote the running guest's protected volume, in 3 of 3 runs. It was refused without either loss, and if the guest had written.
+The tester's random life cycles show two variants: a first write between `volume resize` and `blockdev-add` does not prevent it, and a guest whose label has a fence is then refused as one without a start notification.
 
 **Cause**, from reading the code. Nothing stores the guest as [`growing_client`](online-grow-releases-the-writer.md): `handle_resize` considers only the writer, and `record_candidate` needs an open connection with the former size.
 The old node reconnects at the reopen and sends `NBD_CMD_DISC`, which counts as the guest's exit and removes its entry.
