@@ -8,6 +8,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | Known issue and its file | Expected failures |
 |---|---|
 | [A write reads as its old content](unproved-record-looks-torn.md) | `LostRecordTest.RecordWithoutAProofIsNotReadAsOld` |
+| [A copy to a disk with unreadable sectors loses blocks](copy-retires-the-only-readable-disk.md) | `DiskSwitchTest.SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead` |
 | [Writes after a failed switch to a former disk reach neither disk of the member](write-after-a-failed-switch-reaches-neither-disk.md) | `FormerDiskFailureTest.WriteAfterAFailedSwitchReachesTheReplacement` |
 | [`recover` can cost the blocks of dead members](recover-decodes-half-written-rows.md) | `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers`, `HalfWrittenRowTest.TwoTornParitiesBesideNewDataDecodeADeadMember` |
 | [Blocks stay bad after their media errors have ended](replay-made-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRelease` |

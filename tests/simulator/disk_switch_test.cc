@@ -260,42 +260,20 @@ TEST(DiskSwitchTest, SwitchWaitsForAnUnreadableSuperblockWhilePOthersAreDead) {
   }
 }
 
-// Member 0 has been copied to a disk with an unreadable block, while p other members are dead.
-class UnreadableCopyTest : public testing::Test {
- protected:
-  UnreadableCopyTest() {
-    while (set_.find_home(volume_, block_).member_index != 0) ++block_;
-    const uint64_t disk_block = set_.find_home(volume_, block_).disk_block;
-    for (const uint32_t member : {1, 2}) set_.remove_member(member);
-    set_.replace_member(0).add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
-    EXPECT_EQ(set_.read_blocks(volume_, block_, 1), Status());
-    set_.run_for(5s);
-  }
-
-  TestSet set_{limit_rebuild_rate(make_cluster_options(4, 2), 1s)};
-  VolumeModel& volume_ = set_.create_full_volume();
-  uint64_t block_ = 0;
-};
-
-TEST_F(UnreadableCopyTest, SourceStaysTheMember) {
-  EXPECT_NE(set_.get_scheduler().get_counters()["event.switch_postponed"], 0);
-  ASSERT_EQ(set_.read_blocks(volume_, block_, 1), Status());
-  set_.restart_controller();
-  set_.run_for(2s);
-  set_.verify_volumes();
-}
-
-TEST_F(UnreadableCopyTest, SwitchFollowsTheRebuildOfADeadMember) {
-  set_.replace_member(1);
-  set_.wait_until([this](const SetStatus&) { return has_member_disk(set_, 0, set_.get_disk(0)); });
-  EXPECT_EQ(set_.get_status().members[1].state, MemberState::kInSync);
-  set_.verify_volumes();
-}
-
-TEST_F(UnreadableCopyTest, ReadableDiskReplacesTheTarget) {
-  SimulatedDisk& target = set_.replace_member(0);
-  set_.wait_until([&](const SetStatus&) { return has_member_disk(set_, 0, target); });
-  set_.verify_volumes();
+TEST(DiskSwitchTest, SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(4, 2), 1s));
+  VolumeModel& volume = set.create_full_volume();
+  uint64_t block = 0;
+  while (set.find_home(volume, block).member_index != 0) ++block;
+  const uint64_t disk_block = set.find_home(volume, block).disk_block;
+  for (const uint32_t member : {1, 2}) set.remove_member(member);
+  SimulatedDisk& target = set.replace_member(0);
+  target.add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
+  ASSERT_EQ(set.read_blocks(volume, block, 1), Status());
+  set.run_for(5s);
+  const Status status = set.read_blocks(volume, block, 1);
+  // journal/bugs/copy-retires-the-only-readable-disk.md
+  expect_known_bug("the source is unused", [&] { EXPECT_EQ(status, Status()) << "the source is unused"; });
 }
 
 TEST(DiskSwitchTest, CompleteCopyMissesNoWriteWhileItsSourceIsOutOfSync) {

@@ -7,7 +7,6 @@ namespace {
 
 // From the admission of a write to the commit of the checkpoint that trims its record, with a margin.
 constexpr int kDrainRoundTripCount = 40;
-constexpr uint64_t kReadBackRowCount = 1024;  // In one read.
 
 }  // namespace
 
@@ -160,58 +159,6 @@ Task<> MemberCopier::probe_disks(uint32_t copy_serial) {
   }
 }
 
-// While p other members are lost, only the source could replace an unreadable block of the target (M13).
-bool MemberCopier::needs_read_back() const {
-  const uint32_t member = table_.state.copied_member;
-  return table_.has_copy() && !table_.state.slots[member].is_out_of_sync && !table_.check_failure_budget(member).ok() &&
-         read_back_.row_count < table_.layout.get_row_count();
-}
-
-void MemberCopier::start_read_back() {
-  if (read_back_.copy_serial != copy_serial_) read_back_ = {.copy_serial = copy_serial_};
-  // A target that has returned blank is copied to again.
-  read_back_.row_count = std::min(read_back_.row_count, validity_.get_cursor(incoming_slot_));
-  if (!needs_read_back() || !table_.has_session(incoming_slot_) || get_time() < read_back_.next_attempt_time) return;
-  read_back_.next_attempt_time = kNoDeadline;
-  context_.scope.get_tasks().spawn(read_back_target(copy_serial_));
-}
-
-// Follows the copy's cursor. It detects unreadable blocks, and does not compare their content.
-Task<> MemberCopier::read_back_target(uint32_t copy_serial) {
-  const auto is_needed = [&] {
-    return copy_serial == copy_serial_ && needs_read_back() && !context_.scope.is_stopped();
-  };
-  Status status;
-  if (is_needed()) {
-    Result<DiskHandle> disk = co_await DiskHandle::open_read_only(
-        table_.connector, table_.state.slots[incoming_slot_].address, context_.options.absence_timeout);
-    status = disk.status();
-    const AlignedBuffer buffer(kReadBackRowCount * kBlockSize);
-    while (status.ok() && is_needed()) {
-      const RowRange rows{read_back_.row_count,
-                          std::min(read_back_.row_count + kReadBackRowCount, table_.layout.get_row_count())};
-      if (validity_.get_cursor(incoming_slot_) < rows.end) {
-        co_await context_.scope.sleep_for(context_.options.checkpoint_interval);
-        continue;
-      }
-      status = co_await disk->read_bytes(table_.layout.get_row_offset(rows.begin),
-                                         buffer.get_bytes().first(rows.get_count() * kBlockSize));
-      if (status.ok() && copy_serial == copy_serial_) read_back_.row_count = rows.end;
-    }
-  }
-  if (copy_serial != copy_serial_) co_return;
-  read_back_.next_attempt_time = get_time();
-  if (status.ok() || !is_needed()) co_return;
-  // The first failure may be that of a connection.
-  const bool is_repeated = std::exchange(read_back_.failed_row, read_back_.row_count) == read_back_.row_count;
-  read_back_.next_attempt_time +=
-      is_repeated ? context_.timeouts.copy_target_timeout : context_.options.absence_timeout;
-  if (!is_repeated) co_return;
-  context_.emit_event(EventSeverity::kWarning, "switch_postponed",
-                      "member {} cannot switch to its copy until one more member is in sync: disk {} is unreadable: {}",
-                      table_.state.copied_member, table_.state.slots[incoming_slot_].address, get_message(status));
-}
-
 void MemberCopier::update_copy(bool may_switch) {
   outage_start_time_ =
       may_switch && sessions_.has_excess_loss() ? std::min(outage_start_time_, get_time()) : kNoDeadline;
@@ -247,9 +194,8 @@ void MemberCopier::update_copy(bool may_switch) {
     cancel_copy();
     return;
   }
-  start_read_back();
   if (!may_switch || table_.is_changing() || !table_.has_session(incoming_slot_) || !sessions_.has_quorum() ||
-      !table_.can_switch() || needs_read_back() || is_probe_pending()) {
+      !table_.can_switch() || is_probe_pending()) {
     return;
   }
   // Rows that need the source would wait for it without end, so the target takes over as a spare would.

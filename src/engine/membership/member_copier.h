@@ -22,13 +22,6 @@ class MemberCopier {
   void start_confirmation(uint64_t sequence, bool is_revertible = false);
 
  private:
-  struct ReadBack {
-    uint32_t copy_serial = 0;
-    uint64_t row_count = 0;  // The leading rows of the target that have been read.
-    std::optional<uint64_t> failed_row;
-    TimePoint next_attempt_time = TimePoint::min();  // kNoDeadline while read_back_target() runs.
-  };
-
   void resume_copy();
   Duration get_max_latency() const;
   uint64_t count_untrimmed_records() const;
@@ -36,9 +29,6 @@ class MemberCopier {
   bool should_switch_in_outage() const;
   bool is_probe_pending();
   Task<> probe_disks(uint32_t copy_serial);
-  bool needs_read_back() const;
-  void start_read_back();
-  Task<> read_back_target(uint32_t copy_serial);
   void switch_to_copy(bool is_complete, bool has_lost_fragments);
   Task<> watch_target(uint32_t member, std::string address, uint64_t sequence);
   Task<> complete_switch(SwitchRecord entry, MemberRecord new_record, uint64_t sequence, bool is_revertible);
@@ -52,7 +42,6 @@ class MemberCopier {
   Checkpointer& checkpointer_;
   const uint32_t incoming_slot_;
   uint32_t copy_serial_ = 0;
-  ReadBack read_back_;
   uint32_t probed_serial_ = 0;                    // The last copy whose two disks have answered probe_disks().
   TimePoint next_probe_time_ = TimePoint::min();  // kNoDeadline while probe_disks() runs.
   TimePoint outage_start_time_ = kNoDeadline;     // Since when more than p members are lost, after the takeover.
