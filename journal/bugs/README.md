@@ -11,7 +11,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A copy to a disk with unreadable sectors loses blocks](copy-retires-the-only-readable-disk.md) | `DiskSwitchTest.SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead` |
 | [Writes after a failed switch to a former disk reach neither disk of the member](write-after-a-failed-switch-reaches-neither-disk.md) | `FormerDiskFailureTest.WriteAfterAFailedSwitchReachesTheReplacement` |
 | [`recover` can cost the blocks of dead members](recover-decodes-half-written-rows.md) | `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers`, `HalfWrittenRowTest.TwoTornParitiesBesideNewDataDecodeADeadMember` |
-| [Blocks stay bad after their media errors have ended](replay-made-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRelease` |
+| [Blocks stay bad after their media errors have ended](replay-made-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRelease`, `RestoredRowTest.BlocksStayReadableAfterACrashBeforeTheNextCheckpoint` |
 | [Blocks beside a bad one stay bad](earlier-discard-makes-a-loss-final.md) | `DiscardedNeighborTest.ParityRestoresABlockBesideThreeReturnedPlaceholders` |
 | [One lost row of the checksum log costs all checksums](lost-log-row-fails-unrelated-blocks.md) | `LogDamageTest.LostFullRowFailsNoBlockThatItDoesNotDescribe` |
 | [A read can return a corrupt block](limits-of-the-checksums.md) | `UnconvertedReadTest.*WithPDeadMembers`, `test_corrupt_block_with_the_entry_of_the_written_one_is_not_answered` |

@@ -28,3 +28,19 @@ The second crash could be told apart by a further field of the checkpoint, which
 **Test.** `TableMediaErrorTest.ReplayMakesNoLossFinal`, which failed without the first fix, and `ReplayedBadRowTest.ParityRestoresTheBlocks`, which fails without the second.
 `ReplayedBadRowTest.ParityRestoresTheBlocksAfterALostCatalogRecord` and `*AfterACrashOfAnEarlierRelease` fail without the third. `*AfterAShortTermOfAnEarlierRelease` is the expected failure.
 The last two set the flag in a checkpoint of this release. The exception for a rejournaled row has no test.
+
+## Open: one crash just after the restoration
+
+**Finder.** An independent tester (a model) of the late fixes, with real processes: 4+2, default settings, no upgrade and no second crash. It is a race, which showed in 8 of 13 runs on three builds. The tester found it to be no regression.
+
+**Symptom.** Three data blocks of each row have media errors, and a write to the fourth is held. The errors end, a read restores the blocks, and the write is destaged. The controller is killed before the next checkpoint, and `recover` gives up
+the unreadable checksum log. All 64 data blocks were right on the disks, but a scrub returned none of the bad ones, and `discard --distrusted believe` gave up 42 to 48. No answer was wrong.
+
+**Cause.** `Window::apply_deferred_marks` removes the lost marks in memory and only requests a checkpoint, so the held write's intent can become durable first. `Lane::recover` assumes that an intent newer than the state log may have placeholders,
+and calls `remove_restorable_marks`, while the stored lost marks stay. Without entries, nothing restores the blocks.
+
+**Not fixed.** The find came too late to verify a change of the core, so no fix was tried beyond this experiment with the candidate, a checkpoint between the restoration and the destage.
+A window that had restored a block awaited `commit_checkpoint` directly after its calls of `apply_deferred_marks`. The expected failure then had no bad block, and the other 15 tests of `replayed_bad_row_test.cc` kept their results.
+The change is not in the code. Neither the tester's script, other tests nor simulator seeds ran with it, its cost was not measured, and a checkpoint that times out would still leave the race open.
+
+**Test.** `RestoredRowTest.BlocksStayReadableAfterACrashBeforeTheNextCheckpoint` is the expected failure: three blocks stay bad. `*AfterACrashThatFollowsACheckpoint` crashes 100 ms later, and passes.

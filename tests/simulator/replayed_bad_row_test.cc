@@ -120,6 +120,58 @@ TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRele
                    [this] { EXPECT_EQ(set.get_status().bad_block_count, 0) << "the blocks stay bad"; });
 }
 
+// A write to position 3 is held while the other data blocks have media errors. The errors end, a read restores those
+// blocks, and the write is destaged. Its home write is delayed, so its intent stays untrimmed.
+// Checkpoint writes take kCheckpointDelay, so the intent commits before the checkpoint of the restoration.
+class RestoredRowTest : public ReplayedBadRowTest {
+ protected:
+  void SetUp() override {
+    start_read_with_media_errors({0, 1, 2});
+    set.wait_until([](const SetStatus& status) { return status.bad_block_count == 3; });
+    set.require_ok(set.write_blocks(volume, 3 * layout.strip_block_count));
+    set.run_for(2s);
+    ASSERT_NE(set.get_status().destage_backlog_bytes, 0);
+    const auto get_checkpoint_delay = [this](const OperationInfo& operation) {
+      const bool is_checkpoint = operation.first_block * kBlockSize < layout.get_segment_offset(0);
+      return operation.is_write() && is_checkpoint ? kCheckpointDelay : Duration();
+    };
+    set.set_delay_function(get_checkpoint_delay);
+    get_row_disk(3).set_delay_function([this, get_checkpoint_delay](const OperationInfo& operation) {
+      if (!operation.is_write() || operation.first_block != home.disk_block) return get_checkpoint_delay(operation);
+      has_home_write_started = true;
+      return Duration(1min);
+    });
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+    set.start_request(volume, {RequestType::kRead, 0, kBlockSize});
+    for (Duration elapsed{}; !has_home_write_started && elapsed < 5s; elapsed += 100us) set.run_for(100us);
+    ASSERT_TRUE(has_home_write_started);
+    ASSERT_EQ(set.get_status().bad_block_count, 0);
+  }
+  void crash_and_recover_without_checksums() {
+    crash_with_unreadable_checksums();
+    set.restart_and_accept_checksum_loss();
+    end_media_errors();
+    set.complete_scrub();
+  }
+
+  static constexpr Duration kCheckpointDelay = 20ms;
+  bool has_home_write_started = false;
+};
+
+TEST_F(RestoredRowTest, BlocksStayReadableAfterACrashThatFollowsACheckpoint) {
+  set.run_for(5 * kCheckpointDelay);
+  crash_and_recover_without_checksums();
+  ASSERT_EQ(set.get_status().bad_block_count, 0);
+  set.verify_set();
+}
+
+// journal/bugs/replay-made-a-loss-final.md
+TEST_F(RestoredRowTest, BlocksStayReadableAfterACrashBeforeTheNextCheckpoint) {
+  crash_and_recover_without_checksums();
+  expect_known_bug("the blocks stay bad",
+                   [this] { EXPECT_EQ(set.get_status().bad_block_count, 0) << "the blocks stay bad"; });
+}
+
 // The block at position 0 is discarded, and its placeholder is stored.
 class DiscardedNeighborTest : public ReplayedBadRowTest {
  protected:
