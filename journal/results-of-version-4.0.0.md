@@ -70,6 +70,21 @@ With 0106be8, every run again took the whole load, and no block of 49 million wa
 | Write p99 before it, ms | 2.0, 2.9, 2.9 | 7.0, 5.5, 3.3 |
 | Bytes written per tenant byte | 6.4, 6.2, 6.3 | 6.8, 6.9, 7.1 |
 
+f50a3d3 is the last commit that was measured. After it, only the read of a copy's target was removed from the source, and the main job has no copy. It was compared twice, because the host was busy
+the first time: the virtual CPUs waited 67 to 111 s in each run. The second time they waited 30 s in the first run of 3.0.0, and at most 2.7 s in the others.
+Every run took the whole load, no request failed, and no block of 99 million was wrong.
+
+| Uniform load | 3.0.0, busy host | f50a3d3, busy host | 3.0.0 | f50a3d3 |
+|---|---|---|---|---|
+| Rebuild, GB/s | 0.39, 0.66, 0.42 | 0.75, 0.37, 0.96 | 0.71, 0.90, 1.09 | 0.85, 1.03, 1.02 |
+| Write p99 in the rebuild, ms | 1,242, 17.3, 38.8 | 5.2, 26.7, 3.7 | 11.8, 3.1, 2.5 | 3.0, 2.2, 2.4 |
+| Write p99 before it, ms | 1.5, 18.4, 1.2 | 10.5, 19.9, 54.5 | 14.2, 1.08, 0.95 | 1.47, 1.25, 1.28 |
+| Read p99 in the rebuild, ms | 721, 14.4, 32.5 | 4.6, 23.6, 3.5 | 10.2, 2.4, 1.8 | 3.0, 2.2, 2.4 |
+| Longest request, ms | 1,539, 98, 190 | 33, 93, 27 | 52, 13, 13 | 13, 15, 13 |
+| Bytes written per tenant byte | 6.6, 5.8, 6.6 | 7.0, 6.3, 6.5 | 5.9, 6.6, 6.8 | 7.4, 7.6, 7.5 |
+
+So the fixes cost 13% more written bytes, and on a quiet host about 0.3 ms of the healthy write p99. The runs show no change of the rebuild's rate or of its write p99.
+
 ## Other scenarios
 
 3.0.0 and 49afd33 ran [the manual's commands](../docs/benchmark.md#the-main-job) alternately, three times each, without the final read-back. The virtual CPUs waited at most 5.4 s for the host's in a run of about 90 s.
@@ -97,6 +112,20 @@ No request failed, and no read returned a wrong block.
 | Its rebuild, GB/s | 0.34, 0.36, 0.36 | 0.39, 0.35, 0.38 |
 
 Only two rows' ranges do not overlap: sequential writes are 4% slower, and sustained writes put 10% more bytes on the disks.
+
+## Availability
+
+It was not measured as a fraction of time. The release refuses some I/O that 3.0.0 served by giving data up, by answering without a check, or by admitting a second writer:
+
+| Situation | What is refused | Until |
+|---|---|---|
+| More than p unreadable blocks in a row | Writes to that row, once its share of the journal is full | The blocks return, or `bad-block discard` |
+| A lost row of the checksum log, or a lost state log | The start of the set | The disks return, or `recover` |
+| No checksums, and p lost members | Reads of the unchecked blocks | A member returns, or `bad-block discard` |
+| A writer or a guest that may be idle | Writes of other labels | It ends properly, or `volume evict` |
+| An outage | Clients that the set would have to record | The outage ends |
+
+The README's known issues list the refusals that are not necessary.
 
 ## The real size
 
