@@ -8,21 +8,30 @@ A sixth reviewer (a model) read the changes up to 1d1234d. `test_documented_requ
 A seventh reviewer (a model) read the changes from 894355b to 45c8664. Two tests require less, because the behaviour has changed. A refused connection's exit may leave a provisional fence (fa9966c).
 `test_writer_model.py` accepts a refusal after a proxy has closed a process that had not written, also beside a writer (c03f1a6).
 
+## The last checks
+
+- **Seeds.** [The sweeps](bugs/failing-seeds-beyond-p-losses.md) from 45c8664 on had no failure. No single build has run 50,000 seeds without one.
+- **Campaigns.** Ten with `--faults 30 --media-error-overlap 12s` (seeds 801 to 810) passed at 45c8664, on a busy machine.
+- **The testers' scripts for 3.0.0.** At 45c8664, 95 of 108 ended with status 0, five of them only after a missing library was installed, and one of those was inconclusive. Three show known issues:
+  late writes, the unproved record, and in about a third of its runs the lost row of the checksum log. The other ten stop in their set-up, nine of them because they expect the format, the arguments or a behaviour of 3.0.0, or a faster machine, and one for a fault of its own.
+  An independent tester (a model) adapted copies of those and of the inconclusive one. All eleven pass at f50a3d3, and ten of them show their bug on 3.0.0.
+- **Promises.** The same tester checked P1 to P7 at f50a3d3 in 232 runs, 67 of them upgrades under load. 2.2 million recorded requests had no violation. Two of 39 episodes of media errors lost blocks after `recover`,
+  which matches the known issues and was not traced. That check left out the isolation of tenants, overload, hung local drives, clocks, TLS and the writer rule.
+- **The demo** passed at 1c49145 from a fresh clone, and as an unprivileged user from the installed package.
+
+Independent testers (models) found regressions in six of the last fixes. 2b51f28 and c606821 were reverted, and 49afd33, 80ae3f8, acad239 and 5fbac6d were repaired.
+No independent tester has seen the repairs 823dc16 (the move) and 1c49145 (a revert), and none was aimed at 65c8ac0 (the takeover's choice of disks).
+
+## Lost data without a real attempt at a fix
+
+- [A grow releases an idle guest's volume](bugs/grow-releases-a-guest-that-has-not-written.md), and [writes after a failed switch](bugs/write-after-a-failed-switch-reaches-neither-disk.md).
+- [A crash just after a restoration](bugs/replay-made-a-loss-final.md) has a candidate that passes its directed test, and was not tested further.
+
 ## Not run
 
-- 50,000 seeds without a failure. In the [latest sweeps](bugs/failing-seeds-beyond-p-losses.md), 16 of 50,001 failed at 79bfeab, and 2 of 13,991 at 4dbee0c. One hung, and the others lost nothing.
-- Campaigns with `--media-error-overlap` on an idle machine. [33 on a busy one](bugs/late-replies-during-long-media-errors.md) lost nothing, and 24 of them passed whole.
-- A whole rebuild of 7.68 TB under the main load. [One under a light load](real-size-rebuild.md#a-whole-rebuild-of-768-tb) lost nothing.
-- The kernel's NBD client, the move with libvirt, drives with serial numbers, and NVMe Write Zeroes. libvirt 9.0 passed 188 other operations.
-- Stored sets of version 4 with a prepared trim, an intent with bit 5 alone, a `device_path`, or the moved state log of a small set.
-- A directed independent test of the decoding from a torn parity.
-- The three-node qcow2 arguments under libvirt or in a live migration, and previous disks on local drives.
-
-No test fails without the order in which a full state log drops its optional marks.
-
-At fe2c86c, 98 of the 108 scripts that the independent testers wrote for 3.0.0 passed. Five others stop in their set-up, because they lack format version 4 or expect what the product now refuses.
-An independent tester's adapted copies of them pass, one of them only apart from a hang that was fixed afterwards. One timed out on a busy machine and then passed twice, and one needs libvirt. The scripts for late writes, the unproved record
-and old blocks after `recover` still fail, for the reasons in their files in `bugs`.
+- A whole rebuild of 7.68 TB under the main load. [One under a light load](real-size-rebuild.md#a-whole-rebuild-of-768-tb) lost nothing. `ecvol-bench real-size` last ran under that load at b6e5fa2.
+- The kernel's NBD client, drives with real serial numbers, NVMe Write Zeroes, and `scripts/test-nvme`.
+- Stored sets of version 4 with a prepared trim, an intent with bit 5 alone, a `device_path`, a guest's suffix `e`, or the moved state log of a small set.
 
 ## Leads
 
@@ -43,3 +52,11 @@ and old blocks after `recover` still fail, for the reasons in their files in `bu
 - A guest that was moved to another set has sent no start notification there. A failed open of a LUKS or qcow2 image may release an idle writer of the same name.
 - Killed backups leak clusters in the copy: 76 MiB after 60 kills.
 - Pauses less than `absence_timeout` apart may delay the errors of a deep queue beyond 5 s.
+- Of three rebuilds onto identical disks, two once seemed to wait 55 s for the third. In an outage, a rebuild once read 3.2 GiB from each survivor without progress.
+- A spare that is renamed during the upgrade from 2.0.0 or 3.0.0 was not followed in 5 of 15 runs. Health reports `SPARE_UNUSABLE`.
+- By the code, a copy of a set that was not adopted is not recognized as diverged after 64 terms.
+- About one in six random episodes of repeated media errors with given-up checksums left blocks bad. Those that were examined resemble the known issues; the others were not traced.
+- If a member is erased while p others catch up, the status says that service resumes by itself. `scrub wait` on a deposed controller waits until its timeout.
+- A migration during the move's mirror job once aborted the source QEMU.
+- With the qcow2 arguments of 3.0.0, a start may be refused while a dead writer's connection is half open. Guests that a switch to one writer has fenced may stay fenced on a volume that is shared again.
+- With lost writes on one disk and p dead ones, the checksums once stayed `loading` after the faults had ended.
