@@ -10,13 +10,15 @@ A seventh reviewer (a model) read the changes from 894355b to 45c8664. Two tests
 
 ## The last checks
 
-- **Seeds.** [The sweeps](bugs/failing-seeds-beyond-p-losses.md) from 45c8664 on had no failure. No single build has run 50,000 seeds without one.
+- **Seeds.** [The sweeps](bugs/failing-seeds-beyond-p-losses.md) at 45c8664 and f50a3d3 had no failure in 29,383 seeds. At 5a280d4, [5 of 26,544 failed](bugs/untraced-random-runs.md). No build has run 50,000 without a failure.
 - **Campaigns.** Ten with `--faults 30 --media-error-overlap 12s` (seeds 801 to 810) passed at 45c8664, on a busy machine.
 - **The testers' scripts for 3.0.0.** At 45c8664, 95 of 108 ended with status 0, five of them only after a missing library was installed, and one of those was inconclusive. Three show known issues:
   late writes, the unproved record, and in about a third of its runs the lost row of the checksum log. The other ten stop in their set-up, nine of them because they expect the format, the arguments or a behaviour of 3.0.0, or a faster machine, and one for a fault of its own.
   An independent tester (a model) adapted copies of those and of the inconclusive one. All eleven pass at f50a3d3, and ten of them show their bug on 3.0.0.
 - **Promises.** The same tester checked P1 to P7 at f50a3d3 in 232 runs, 67 of them upgrades under load. 2.2 million recorded requests had no violation. Two of 39 episodes of media errors lost blocks after `recover`,
   which matches the known issues and was not traced. That check left out the isolation of tenants, overload, hung local drives, clocks, TLS and the writer rule.
+- **`scripts/test-vm`** passed two of its three tests at 5a280d4, among them the guide under libvirt. `test_kernel_nbd_client_runs_ext4_through_disk_loss` fails in its set-up:
+  it asks for two connections to a single-writer volume, which `docs/nbd.md` has ruled out since 3.0.0. The test is not corrected.
 - **The demo** passed at 1c49145 from a fresh clone, and as an unprivileged user from the installed package.
 
 Independent testers (models) found regressions in six of the last fixes. 2b51f28 and c606821 were reverted, and 49afd33, 80ae3f8, acad239 and 5fbac6d were repaired.
