@@ -1,9 +1,17 @@
-// The encoding of on-disk metadata. Integers are LEB128; strings and vectors have their length in front; a struct lists
-// its fields in `static void visit_fields(auto& self, auto& archive)`.
+// The encoding of on-disk metadata. Integers are LEB128, and strings and vectors have their length in front.
+//
+// A struct whose fields never change lists them in `static void visit_fields(auto& self, auto& archive)`. One that a
+// later release may extend is a *tagged record*, and has `visit_tagged_fields` instead. That calls
+// `archive.visit_required(tag, values...)` or `archive.visit_ignorable(tag, values...)` for each field, in ascending
+// order of the tags. A release refuses a record with a required field that it does not know, and drops an unknown
+// ignorable one. A field whose encoding has only zeros is omitted, so a new field affects no record until it is set.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <concepts>
 #include <limits>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,8 +21,13 @@ namespace ecvol {
 
 uint32_t compute_crc32c(Bytes bytes, uint32_t seed = 0);
 
-// The version that is written. A field that a later version added is visited under `if (archive.has_version(N))`.
-inline constexpr uint32_t kFormatVersion = 4;
+// The version that is written. `visit_fields` visits a field of a later version under `if (archive.has_version(N))`.
+inline constexpr uint32_t kFormatVersion = 5;
+
+class TaggedDecoder;
+
+template <typename T>
+concept TaggedRecord = requires(T& record, TaggedDecoder& archive) { T::visit_tagged_fields(record, archive); };
 
 class Encoder {
  public:
@@ -26,6 +39,8 @@ class Encoder {
   std::vector<uint8_t>& get_bytes() { return bytes_; }
 
  private:
+  template <TaggedRecord T>
+  void encode_field(const T& record);
   template <typename T>
   void encode_field(const T& field) {
     if constexpr (std::unsigned_integral<T> || std::is_enum_v<T>) {
@@ -58,10 +73,18 @@ class Decoder {
   }
   bool is_ok() const { return is_ok_; }
   bool is_at_end() const { return bytes_.empty(); }
+  // The tag of a required field that this release does not know. With one, is_ok() is false for valid input too.
+  std::optional<uint32_t> get_unknown_tag() const { return unknown_tag_; }
 
  private:
-  uint64_t decode_integer(uint64_t max_value);
+  friend class TaggedDecoder;
 
+  uint64_t decode_integer(uint64_t max_value);
+  // The length of a string or a vector. Each element takes at least one of the remaining bytes.
+  size_t decode_length();
+
+  template <TaggedRecord T>
+  void decode_field(T& record);
   template <typename T>
   void decode_field(T& field) {
     if constexpr (std::unsigned_integral<T>) {
@@ -69,11 +92,7 @@ class Decoder {
     } else if constexpr (std::is_enum_v<T>) {
       field = static_cast<T>(decode_integer(std::numeric_limits<std::underlying_type_t<T>>::max()));
     } else if constexpr (requires { field.size(); }) {
-      size_t length = decode_integer(std::numeric_limits<uint32_t>::max());
-      if (length > bytes_.size()) {
-        is_ok_ = false;
-        length = 0;
-      }
+      const size_t length = decode_length();
       if constexpr (std::same_as<T, std::string> || std::same_as<T, std::vector<uint8_t>>) {
         field.assign(bytes_.begin(), bytes_.begin() + length);
         bytes_ = bytes_.subspan(length);
@@ -89,7 +108,71 @@ class Decoder {
   Bytes bytes_;
   uint32_t format_version_;
   bool is_ok_ = true;
+  bool is_omitted_field_ = false;  // Every integer is 0.
+  std::optional<uint32_t> unknown_tag_;
 };
+
+// Each field is its key, the length of its values, and the values. The key 0 ends the record.
+class TaggedEncoder {
+ public:
+  explicit TaggedEncoder(Encoder& encoder) : encoder_(encoder) {}
+  void visit_required(uint32_t tag, const auto&... values) { encode_field(tag, /*is_required=*/true, values...); }
+  void visit_ignorable(uint32_t tag, const auto&... values) { encode_field(tag, /*is_required=*/false, values...); }
+
+ private:
+  void encode_field(uint32_t tag, bool is_required, const auto&... values) {
+    const size_t offset = encoder_.get_bytes().size();
+    encoder_(values...);
+    finish_field(tag, is_required, offset);
+  }
+  // Puts the key and the length before the values that start at `offset`, or omits the field.
+  void finish_field(uint32_t tag, bool is_required, size_t offset);
+
+  Encoder& encoder_;
+  uint32_t last_tag_ = 0;
+};
+
+class TaggedDecoder {
+ public:
+  // Consumes one record of `decoder`.
+  explicit TaggedDecoder(Decoder& decoder);
+  void visit_required(uint32_t tag, auto&... values) {
+    Decoder field_decoder = open_field(tag);
+    field_decoder(values...);
+    close_field(field_decoder);
+  }
+  void visit_ignorable(uint32_t tag, auto&... values) { visit_required(tag, values...); }
+  // Fails the decoder if a required field was not visited.
+  void finish_record();
+
+ private:
+  struct Field {
+    uint32_t tag = 0;
+    bool is_required = false;
+    Bytes values;
+    bool is_visited = false;
+  };
+
+  Decoder open_field(uint32_t tag);
+  void close_field(const Decoder& field_decoder);
+
+  Decoder& decoder_;
+  absl::InlinedVector<Field, 16> fields_;
+};
+
+template <TaggedRecord T>
+void Encoder::encode_field(const T& record) {
+  TaggedEncoder fields(*this);
+  T::visit_tagged_fields(record, fields);
+  bytes_.push_back(0);
+}
+
+template <TaggedRecord T>
+void Decoder::decode_field(T& record) {
+  TaggedDecoder fields(*this);
+  T::visit_tagged_fields(record, fields);
+  fields.finish_record();
+}
 
 template <typename T>
 std::vector<uint8_t> encode_value(const T& value) {

@@ -7,6 +7,9 @@ from collections import defaultdict
 from functools import cache, reduce
 from types import SimpleNamespace
 
+from field_reader import FieldReader
+from superblock_reader import parse_superblock
+
 BLOCK_SIZE = 4096
 SLOT_SIZE = 16384
 BACKUP_OFFSET = 2**20
@@ -46,104 +49,12 @@ def list_bits(mask):
     return [index for index in range(mask.bit_length()) if mask >> index & 1]
 
 
-class FieldReader(io.BytesIO):
-    def read_fixed(self, code, count=1):
-        return struct.unpack(f"<{count}{code}", self.read(count * struct.calcsize(code)))
-
-    def read_int(self):
-        byte = self.read(1)[0]
-        return byte if byte < 128 else byte - 128 + 128 * self.read_int()
-
-    def read_ints(self, count):
-        return tuple(self.read_int() for _ in range(count))
-
-    def read_bytes(self):
-        return self.read(self.read_int())
-
-    def read_list(self, read_element):
-        return [read_element() for _ in range(self.read_int())]
-
-    def read_struct(self, names, **types):
-        """`names` are the fields in order. Each is an int unless `types` has a function that reads it."""
-        return SimpleNamespace(**{name: types.get(name, self.read_int)() for name in names.split()})
-
-
-def parse_superblock(body, version):
-    reader = FieldReader(body)
-
-    def read_pair():
-        return reader.read_ints(2)
-
-    def read_member():
-        return reader.read_struct("disk_uuid address confirmed cursor is_out_of_sync is_rebuilding is_offline "
-                                  "has_lost_fragments" + (version >= 2)
-                                  * " media_error_count checksum_error_count model serial_number drive_slot"
-                                  + (version >= 4) * " is_copy_declined has_abandoned_copy",
-                                  disk_uuid=read_pair, address=reader.read_bytes, confirmed=read_pair,
-                                  model=reader.read_bytes, serial_number=reader.read_bytes,
-                                  drive_slot=reader.read_bytes)
-
-    def read_drive():
-        return *(reader.read_bytes() for _ in range(4)), reader.read_int()
-
-    def read_journal_state():
-        return reader.read_struct("tail term start_sequence previous_term complete_sequence oldest_term")
-
-    superblock = reader.read_struct(
-        "set_uuid disk_uuid write_count promised_term uses_second_log_half data_count parity_count strip_block_count "
-        "extent_stripe_count extent_count segment_block_count segment_count state_log_block_count "
-        "max_request_block_count max_volume_count id lease_nanoseconds is_stopped can_serve is_rebuild_paused slots "
-        "copied_member journals state_log_length state_log_crc has_bad_blocks scrub spare_addresses"
-        + " state_log_snapshot_length" * (version >= 2),
-        set_uuid=read_pair, disk_uuid=read_pair, id=read_pair, slots=lambda: reader.read_list(read_member),
-        journals=lambda: reader.read_list(read_journal_state), scrub=lambda: reader.read_ints(7),
-        spare_addresses=lambda: reader.read_list(reader.read_bytes))
-    superblock.has_segment_table = version >= 2 and reader.read_int()
-    superblock.erased_disks = reader.read_list(reader.read_int) if version >= 2 else []
-    superblock.rotates_lanes = reader.read_int() if version >= 3 else 0
-    superblock.has_lost_catalog_record = reader.read_int() if version >= 4 else 0
-    if version >= 2:
-        start = reader.tell()
-        superblock.checksums = reader.read_struct(
-            "extents block_row_count region_row_count step_region_count log_row_count log_tail log_head pass_heads "
-            "next_region uncovered_begin uncovered_end was_damaged distrusted_members"
-            + " unconverted_row_count later_uncovered_rows" * (version >= 3)
-            + " header_masks upgrade_state" * (version >= 4),
-            header_masks=lambda: reader.read_list(read_pair),
-            pass_heads=lambda: reader.read_list(reader.read_int) if version >= 3 else [reader.read_int()],
-            later_uncovered_rows=lambda: reader.read_list(read_pair),
-            extents=lambda: reader.read_list(read_pair))
-        superblock.checksum_field_range = start, reader.tell()
-        superblock.lineage = reader.read_struct(
-            "committed_id terms former_locations", committed_id=read_pair,
-            terms=lambda: reader.read_list(lambda: reader.read_ints(3)),
-            former_locations=lambda: reader.read_list(read_pair))
-    superblock.former_drives = reader.read_list(read_drive) if version >= 3 else []
-    superblock.spare_drives = reader.read_list(read_drive) if version >= 3 else []
-    superblock.hash_secret = reader.read_bytes() if version >= 3 else b""
-    superblock.alternates = reader.read_list(
-        lambda: reader.read_struct("member is_replacement disk", disk=read_member)) if version >= 3 else []
-    superblock.log_indexes = reader.read_bytes() if version >= 3 else b""
-    superblock.pending_switches = reader.read_list(
-        lambda: reader.read_struct("member outgoing_disk", outgoing_disk=read_member)) if version >= 4 else []
-    superblock.has_backup, superblock.promise_nonce = reader.read_ints(2) if version >= 2 else (0, 0)
-    superblock.is_backup_copy = reader.read_int() if version >= 4 else None
-    superblock.device_path = reader.read_bytes() if version >= 4 else b""
-    superblock.previous_disks = reader.read_list(lambda: reader.read_struct(
-        "member disk_uuid address confirmed serial_number term", disk_uuid=read_pair, address=reader.read_bytes,
-        confirmed=read_pair, serial_number=reader.read_bytes)) if reader.tell() < len(body) else []
-    for alternate in superblock.alternates:
-        alternate.slot_offset = reader.read_int() if reader.tell() < len(body) else 0
-    assert reader.read() == b""
-    return superblock
-
-
 def read_superblock(image):
     superblocks = []
     for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
-            assert version in (1, 2, 3, 4) and flags == 0
+            assert version in (1, 2, 3, 4, 5) and flags == 0
             superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length], version))
             assert superblocks[-1].is_backup_copy in (None, offset >= BACKUP_OFFSET)
     return max(superblocks, key=lambda superblock: superblock.write_count)

@@ -15,7 +15,7 @@ from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT,
                         list_different_blocks, load_images, read_images, read_volumes, start_on_images)
 
 FROZEN_VERSIONS = [1, 2, 3, 4]
-UNKNOWN_FORMATS = [(5, 0, "format version 5"), (1, 0x40, "feature flags 0x40")]
+UNKNOWN_FORMATS = [(6, 0, "format version 6"), (1, 0x40, "feature flags 0x40")]
 
 
 def set_format(image, version, flags):

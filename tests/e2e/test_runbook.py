@@ -10,8 +10,10 @@ import nbd
 import pytest
 
 from daemon_support import run_json
-from format_reader import BACKUP_OFFSET, SLOT_SIZE, compute_crc, parse_superblock
+from field_reader import FieldReader, encode_raw_record
+from format_reader import BACKUP_OFFSET, SLOT_SIZE, compute_crc
 from harness import MIB, run_ecvol, verify_pattern, wait_until, write_pattern
+from superblock_reader import CHECKPOINT_KEY, CHECKSUMS_KEY, parse_superblock
 
 
 def wait_for_destage(cluster):
@@ -81,8 +83,10 @@ def remove_checksum_table(path, stripe_area_offset):
             magic, _, length, version, flags = struct.unpack("<8s4I", os.pread(file.fileno(), 24, offset))
             body = os.pread(file.fileno(), length, offset + 24)
             superblock = parse_superblock(body, version)
-            start, end = superblock.checksum_field_range
-            body = body[:start] + bytes(len(vars(superblock.checksums))) + body[end:]
+            fields = FieldReader(body).read_raw_record()
+            checkpoint_fields = FieldReader(fields[CHECKPOINT_KEY]).read_raw_record()
+            del checkpoint_fields[CHECKSUMS_KEY]
+            body = encode_raw_record(fields | {CHECKPOINT_KEY: encode_raw_record(checkpoint_fields)})
             checked = struct.pack("<3I", len(body), version, flags) + body
             os.pwrite(file.fileno(), (magic + struct.pack("<I", compute_crc(checked)) + checked).ljust(4096, b"\0"),
                       offset)

@@ -34,8 +34,10 @@ struct ChecksumGeometry {
   uint32_t step_region_count = 0;
   uint32_t log_row_count = 0;
 
-  static void visit_fields(auto& self, auto& archive) {
-    archive(self.extents, self.block_row_count, self.region_row_count, self.step_region_count, self.log_row_count);
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    archive.visit_required(1, self.extents);
+    archive.visit_required(2, self.block_row_count, self.region_row_count, self.step_region_count);
+    archive.visit_required(3, self.log_row_count);
   }
   bool exists() const { return !extents.empty(); }
   uint64_t count_extents() const;
@@ -121,23 +123,19 @@ struct ChecksumRecord {
   bool has_earlier_headers = false;            // The table or the log may still have blocks from before the last mask.
   uint64_t uncomputed_row_count = 0;  // With `was_damaged`: the array's last rows, which have never had entries.
 
-  static void visit_fields(auto& self, auto& archive) {
-    archive(self.geometry, self.log_tail, self.log_head);
-    if (archive.has_version(3)) {
-      archive(self.pass_heads);
-    } else {
-      archive(self.pass_heads.front());
-    }
-    archive(self.next_region, self.uncovered_rows.begin, self.uncovered_rows.end, self.was_damaged,
-            self.distrusted_members);
-    if (archive.has_version(3)) archive(self.unconverted_row_count, self.later_uncovered_rows);
-    if (!archive.has_version(4)) return;
-    uint64_t upgrade_state = 2 * self.uncomputed_row_count + (self.has_earlier_headers ? 1 : 0);
-    archive(self.header_masks, upgrade_state);
-    if constexpr (!std::is_const_v<std::remove_reference_t<decltype(self)>>) {
-      self.uncomputed_row_count = upgrade_state / 2;
-      self.has_earlier_headers = upgrade_state % 2 != 0;
-    }
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    archive.visit_required(1, self.geometry);
+    archive.visit_required(2, self.log_tail, self.log_head);
+    archive.visit_required(3, self.pass_heads);
+    archive.visit_required(4, self.next_region);
+    archive.visit_required(5, self.uncovered_rows);
+    archive.visit_required(6, self.later_uncovered_rows);
+    archive.visit_required(7, self.was_damaged);
+    archive.visit_required(8, self.distrusted_members);
+    archive.visit_required(9, self.unconverted_row_count);
+    archive.visit_required(10, self.header_masks);
+    archive.visit_required(11, self.has_earlier_headers);
+    archive.visit_required(12, self.uncomputed_row_count);
   }
   bool is_valid(const Layout& layout) const;
   uint64_t count_uncovered_rows() const;

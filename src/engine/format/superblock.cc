@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/archive.h"
+#include "engine/format/positional_superblock.h"
 
 namespace ecvol {
 namespace {
@@ -19,7 +20,7 @@ struct SlotHeader {
   uint32_t crc;  // Of the following header fields and the body.
   uint32_t body_length;
   uint32_t format_version;
-  uint32_t feature_flags;  // None is defined.
+  uint32_t feature_flags;
 };
 static_assert(sizeof(SlotHeader) == 24);
 
@@ -113,6 +114,14 @@ std::vector<uint8_t> encode_body(const Superblock& superblock) {
   return encode_value(reduced);
 }
 
+std::string describe_feature_flags(uint32_t flags) {
+  std::string text = fmt::format("{:#x}", flags);
+  for (size_t bit = 0; bit < kFeatureNames.size(); ++bit) {
+    if ((flags >> bit & 1) != 0) text += fmt::format(" ({})", kFeatureNames[bit]);
+  }
+  return text;
+}
+
 Result<Superblock> decode_slot(Bytes slot) {
   SlotHeader header;
   std::memcpy(&header, slot.data(), sizeof(header));
@@ -125,22 +134,26 @@ Result<Superblock> decode_slot(Bytes slot) {
                       header.format_version, kFormatVersion);
   }
   if ((header.feature_flags & kIncompatibleFeatureMask) != 0) {
-    return make_error(ErrorCode::kUnimplemented, "feature flags {:#x} are unknown to this release",
-                      header.feature_flags);
+    return make_error(ErrorCode::kUnimplemented, "feature flags {} are not supported by this release",
+                      describe_feature_flags(header.feature_flags));
   }
   Superblock superblock{.stored_format_version = header.format_version};
-  if (!decode_value(slot.subspan(sizeof(header), header.body_length), superblock, header.format_version) ||
-      !superblock.layout.is_valid() || !is_checkpoint_valid(superblock.checkpoint, superblock.layout)) {
+  Decoder decoder(slot.subspan(sizeof(header), header.body_length), header.format_version);
+  if (header.format_version <= kLastPositionalVersion) {
+    decode_positional_superblock(decoder, superblock);
+  } else {
+    decoder(superblock);
+  }
+  if (const std::optional<uint32_t> tag = decoder.get_unknown_tag()) {
+    return make_error(ErrorCode::kUnimplemented, "the required superblock field with tag {} is unknown to this release",
+                      *tag);
+  }
+  if (!decoder.is_ok() || !superblock.layout.is_valid() ||
+      !is_checkpoint_valid(superblock.checkpoint, superblock.layout)) {
     return make_error(ErrorCode::kNotFound, "the superblock of format version {} has a field out of range",
                       header.format_version);
   }
-  if (ChecksumRecord& checksums = superblock.checkpoint.checksums;
-      header.format_version < 3 && checksums.geometry.exists())
-    checksums.unconverted_row_count = superblock.layout.get_row_count();
-  // Earlier releases used an extent before a checkpoint proved its allocation, whose loss is then invisible (V1).
-  if (Checkpoint& checkpoint = superblock.checkpoint;
-      header.format_version < 4 && !checkpoint.is_stopped && !checkpoint.journals.empty())
-    checkpoint.journal_region.has_lost_catalog_record = true;
+  if (header.format_version <= kLastPositionalVersion) derive_missing_fields(superblock);
   return superblock;
 }
 

@@ -1,9 +1,11 @@
 // The superblock and the checkpoint that it carries. docs/format.md specifies the bytes.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/archive.h"
@@ -17,6 +19,8 @@ namespace ecvol {
 // A release refuses a disk with an unknown flag of this mask. It ignores other unknown flags and does not write them
 // back, so the release that knows such a flag can tell that the flag's data was not maintained.
 inline constexpr uint32_t kIncompatibleFeatureMask = 0xffff;
+// By bit, the incompatible flags that are assigned. This release refuses them, and names them in its error.
+inline constexpr std::array<std::string_view, 3> kFeatureNames = {"clones", "snapshots", "moves"};
 inline constexpr size_t kMaxAddressLength = 255;
 inline constexpr size_t kMaxSpareCount = 8;
 inline constexpr size_t kMaxAlternateCount = kMaxParityCount;
@@ -52,12 +56,13 @@ struct MemberRecord {
   bool is_copy_declined = false;    // The operator has cancelled a copy of this disk while it was failing.
   bool has_abandoned_copy = false;  // The last copy of this disk has ended because its target was given up.
 
-  static void visit_fields(auto& self, auto& archive) {
-    archive(self.disk_uuid, self.address, self.confirmed, self.cursor, self.is_out_of_sync, self.is_rebuilding,
-            self.is_offline, self.has_lost_fragments);
-    if (archive.has_version(2))
-      archive(self.media_error_count, self.checksum_error_count, self.model, self.serial_number, self.drive_slot);
-    if (archive.has_version(4)) archive(self.is_copy_declined, self.has_abandoned_copy);
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    archive.visit_required(1, self.disk_uuid, self.confirmed, self.cursor, self.address);
+    archive.visit_required(2, self.is_out_of_sync, self.is_rebuilding, self.is_offline, self.has_lost_fragments);
+    archive.visit_ignorable(3, self.media_error_count, self.checksum_error_count);
+    archive.visit_ignorable(4, self.serial_number);
+    archive.visit_ignorable(5, self.model, self.drive_slot);
+    archive.visit_ignorable(6, self.is_copy_declined, self.has_abandoned_copy);
   }
 };
 
@@ -66,10 +71,13 @@ struct AlternateRecord {
   uint32_t member = 0;
   bool is_replacement = false;  // It waits for the incoming slot. Otherwise it is the member's former disk.
   MemberRecord disk;
-  uint32_t slot_offset = 0;  // Superblock::visit_fields() stores it.
+  uint32_t slot_offset = 0;
 
   uint32_t get_slot(const Layout& layout) const { return layout.get_alternate_slot(member + slot_offset); }
-  static void visit_fields(auto& self, auto& archive) { archive(self.member, self.is_replacement, self.disk); }
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    archive.visit_required(1, self.member, self.slot_offset, self.is_replacement);
+    archive.visit_required(2, self.disk);
+  }
 };
 
 // The disk that a member had before a switch to another one which holds checkpoints already (M15).
@@ -135,10 +143,11 @@ struct JournalRegionState {
   // The operator has given up a record of the catalog, so an extent that it calls free may hold data (V2).
   bool has_lost_catalog_record = false;
 
-  static void visit_fields(auto& self, auto& archive) {
-    archive(self.has_segment_table, self.erased_disks);
-    if (archive.has_version(3)) archive(self.rotates_lanes);
-    if (archive.has_version(4)) archive(self.has_lost_catalog_record);
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    archive.visit_required(1, self.has_segment_table);
+    archive.visit_required(2, self.erased_disks);
+    archive.visit_required(3, self.rotates_lanes);
+    archive.visit_required(4, self.has_lost_catalog_record);
   }
 };
 
@@ -182,18 +191,32 @@ struct Checkpoint {
   std::vector<uint8_t> log_indexes{};
   std::vector<uint8_t> hash_secret;              // Empty until a controller of format version 3 takes the set over.
   std::vector<SwitchRecord> pending_switches{};  // At most one, until a checkpoint with it is known to be committed.
-  // For a member with has_lost_fragments, either all such disks or none. Superblock::visit_fields() stores them.
+  // For a member with has_lost_fragments, either all such disks or none.
   std::vector<PreviousDiskRecord> previous_disks{};
 
-  static void visit_fields(auto& self, auto& archive) {
-    archive(self.id, self.lease_nanoseconds, self.is_stopped, self.can_serve, self.is_rebuild_paused, self.slots,
-            self.copied_member, self.journals, self.state_log_length, self.state_log_crc, self.has_bad_blocks,
-            self.scrub, self.spare_addresses);
-    if (archive.has_version(2))
-      archive(self.state_log_snapshot_length, self.journal_region, self.checksums, self.lineage);
-    if (archive.has_version(3))
-      archive(self.former_drives, self.spare_drives, self.hash_secret, self.alternates, self.log_indexes);
-    if (archive.has_version(4)) archive(self.pending_switches);
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    archive.visit_required(1, self.id);
+    archive.visit_required(2, self.lease_nanoseconds);
+    archive.visit_required(3, self.is_stopped);
+    archive.visit_required(4, self.can_serve);
+    archive.visit_required(5, self.is_rebuild_paused);
+    archive.visit_required(6, self.slots);
+    archive.visit_required(7, self.copied_member);
+    archive.visit_required(8, self.journals);
+    archive.visit_required(9, self.journal_region);
+    archive.visit_required(10, self.state_log_length, self.state_log_crc, self.state_log_snapshot_length);
+    archive.visit_required(11, self.has_bad_blocks);
+    archive.visit_ignorable(12, self.scrub);
+    archive.visit_required(13, self.spare_addresses);
+    archive.visit_required(14, self.checksums);
+    archive.visit_required(15, self.lineage);
+    archive.visit_ignorable(16, self.former_drives);
+    archive.visit_ignorable(17, self.spare_drives);
+    archive.visit_required(18, self.alternates);
+    archive.visit_required(19, self.log_indexes);
+    archive.visit_required(20, self.hash_secret);
+    archive.visit_required(21, self.pending_switches);
+    archive.visit_required(22, self.previous_disks);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();
@@ -223,19 +246,19 @@ struct Superblock {
   std::string device_path{};  // The device node through which a local drive was last written, without links (L4).
   uint32_t stored_format_version = kFormatVersion;  // Of the slot that was decoded. It is not a part of the body.
 
-  static void visit_fields(auto& self, auto& archive) {
-    archive(self.set_uuid, self.disk_uuid, self.write_count, self.promised_term, self.uses_second_log_half, self.layout,
-            self.checkpoint);
-    if (archive.has_version(2)) archive(self.has_backup, self.promise_nonce);
-    if (archive.has_version(4)) archive(self.is_backup_copy, self.device_path);
-    if (has_optional_field(archive)) archive(self.checkpoint.previous_disks);
-    for (auto& alternate : self.checkpoint.alternates) {
-      if (has_optional_field(archive)) archive(alternate.slot_offset);
-    }
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    archive.visit_required(1, self.set_uuid);
+    archive.visit_required(2, self.disk_uuid);
+    archive.visit_required(3, self.write_count);
+    archive.visit_required(4, self.promised_term);
+    archive.visit_required(5, self.uses_second_log_half);
+    archive.visit_required(6, self.layout);
+    archive.visit_required(7, self.checkpoint);
+    archive.visit_required(8, self.has_backup);
+    archive.visit_required(9, self.promise_nonce);
+    archive.visit_required(10, self.is_backup_copy);
+    archive.visit_ignorable(11, self.device_path);
   }
-  // A body of format version 4 may end before each optional field.
-  static bool has_optional_field(const Encoder&) { return true; }
-  static bool has_optional_field(const Decoder& decoder) { return decoder.has_version(4) && !decoder.is_at_end(); }
   bool has_checkpoint() const { return checkpoint.id != CheckpointId{}; }
   uint64_t get_slot_offset() const { return write_count % 2 * kSuperblockSlotSize; }
   uint64_t get_state_log_offset() const { return locate_state_log(layout, uses_second_log_half, has_backup); }
@@ -249,7 +272,7 @@ AlignedBuffer encode_backup_superblock(Superblock superblock);
 // The whole blocks of `slot` that its header declares as used. That is one if it has no header.
 uint64_t get_used_slot_size(Bytes slot);
 // Returns the newer valid one of the two slots in `bytes`. Fails with kNotFound if there is none, and with
-// kUnimplemented if either has an unknown format version or feature flag.
+// kUnimplemented if either has an unknown format version, feature flag or required field.
 Result<Superblock> decode_superblock_slots(Bytes bytes);
 // The same for a disk's first slots and their backup. A pair does not count if it was written for the other offset.
 Result<Superblock> decode_superblock_copies(Bytes primary, Bytes backup);

@@ -16,6 +16,12 @@ class SuperblockTest : public testing::Test {
     superblock.write_count = write_count;
     return make_slot(encode_value(superblock), format_version, feature_flags);
   }
+  // Appends a field with the value 7 to the body.
+  std::vector<uint8_t> encode_slot_with_field(uint8_t key) {
+    std::vector<uint8_t> body = encode_value(superblock);
+    body.insert(body.end() - 1, {key, 1, 7});
+    return make_slot(body);
+  }
 
   Superblock superblock = make_superblock(make_layout(10, 2));
 };
@@ -158,14 +164,21 @@ TEST_F(SuperblockTest, FallsBackToTheOtherSlotAfterAChangeOfAnyByte) {
   }
 }
 
-TEST_F(SuperblockTest, RefusesAnUnknownVersionOrFlagInEitherSlot) {
+TEST_F(SuperblockTest, RefusesAnUnknownVersionFlagOrRequiredFieldInEitherSlot) {
   for (const auto& [slot, expected_text] :
-       {std::pair{encode_slot(1, 5), "format version 5"}, std::pair{encode_slot(1, 1, 0x40), "feature flags 0x40"}}) {
+       {std::pair{encode_slot(1, 6), "format version 6"}, std::pair{encode_slot(1, 1, 0x40), "feature flags 0x40"},
+        std::pair{encode_slot(1, 5, 0x3), "feature flags 0x3 (clones) (snapshots)"},
+        std::pair{encode_slot_with_field(/*key=*/2 * 60 + 1), "field with tag 60"}}) {
     for (const auto& result : {decode_slots(slot, encode_slot(9)), decode_slots(encode_slot(8), slot)}) {
       EXPECT_EQ(result.status().code(), ErrorCode::kUnimplemented);
       EXPECT_THAT(get_message(result.status()), testing::HasSubstr(expected_text));
     }
   }
+}
+
+TEST_F(SuperblockTest, DropsAnUnknownIgnorableFieldOrCompatibleFlag) {
+  for (const auto& slot : {encode_slot(4, kFormatVersion, 0x10000), encode_slot_with_field(/*key=*/2 * 60)})
+    EXPECT_EQ(encode_value(decode_slots(slot).value()), encode_value(superblock));
 }
 
 TEST_F(SuperblockTest, RefusesFieldsOutOfRange) {
