@@ -120,8 +120,11 @@ Task<bool> Walker::zero_dirty_free_rows(WindowTarget target) {
     if (run.get_count() == 0 || !co_await pipeline.wait_for_turn(0)) break;
     const RowRange range{run.begin, std::min(run.end, run.begin + zero_sizer.get_row_count())};
     auto fence = std::make_unique<RowLocks::Fence>(array_.locks, range);
-    // The test follows the fence, because the checksum table's merger allocates and writes extents on another thread.
-    const bool is_free = find_allocated_row(range.begin, range.get_count()) == range.end;
+    // The tests follow the fence. The checksum table's merger allocates and writes extents on another thread, and the
+    // destage of a replayed record makes a dirty row valid, whose home write would overlap the zeroing (A4).
+    co_await fence->wait_until_exclusive();
+    const bool is_free = find_allocated_row(range.begin, range.get_count()) == range.end &&
+                         validity_.count_marks(slot, RowMark::kDirty, range) == range.get_count();
     if (is_free) pipeline.add_window(std::move(fence), {}, false);
     run.begin = is_free ? range.end : run.end;
   }
