@@ -195,20 +195,21 @@ Result<VolumeInfo> Catalog::get_volume_info(const std::string& name) {
   return describe_entry(**entry);
 }
 
-Task<Status> Catalog::wait_for_change(uint64_t extent_count, TimePoint deadline) {
+Task<Status> Catalog::wait_for_change(std::string name, uint64_t extent_count, TimePoint deadline) {
   if (totals_.is_damaged) co_return absl::DataLossError("the catalog is damaged, so volumes cannot be changed");
   // A short zeroing ends here. After a long one has begun, first writes to the volume wait for it instead.
   const auto needs_no_zeroing = [&] {
     return extent_count <= totals_.free_bytes / layout_.get_extent_size() || extent_count > count_unreserved_extents();
   };
   co_await context_.scope.wait_until(changed_, needs_no_zeroing, deadline - context_.timeouts.commit_allowance);
-  co_return co_await wait_for_turn(deadline);
+  co_return co_await wait_for_pending_change(std::move(name), deadline);
 }
 
-Task<Status> Catalog::wait_for_turn(TimePoint deadline) {
+Task<Status> Catalog::wait_for_pending_change(std::string name, TimePoint deadline) {
+  const auto is_idle = [&] { return !is_changing_ && !deleted_names_.contains(name); };
   const auto has_quorum = [this] { return array_.sessions.has_quorum(); };
   do {
-    if (!co_await array_.sessions.wait_for_command(changed_, [this] { return !is_changing_; }, deadline))
+    if (!co_await array_.sessions.wait_for_command(changed_, is_idle, deadline))
       co_return context_.make_wait_error("an earlier change of a volume");
     if (services_.is_closed) co_return absl::AbortedError("the controller is stopping");
     if (has_quorum()) co_return Status{};
@@ -236,28 +237,34 @@ Status Catalog::check_space(uint64_t extent_count, uint64_t size) const {
 
 Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
   const auto is_finished = std::make_shared<bool>(false);
-  context_.scope.get_tasks().spawn(run_change(std::move(change), is_finished));
+  context_.scope.get_tasks().spawn(report_completion(std::move(change), is_finished));
   if (co_await array_.sessions.wait_for_command(changed_, [&] { return *is_finished; }, deadline)) co_return Status{};
   co_return context_.make_wait_error("the journal; the change may still take effect");
 }
 
-Task<> Catalog::run_change(Task<> change, std::shared_ptr<bool> is_finished) {
-  is_changing_ = true;
+Task<> Catalog::report_completion(Task<> change, std::shared_ptr<bool> is_finished) {
   co_await change;
-  is_changing_ = false;
   *is_finished = true;
   update_totals();
+}
+
+Task<> Catalog::run_exclusively(Task<> commit) {
+  ECVOL_CHECK(!is_changing_);
+  is_changing_ = true;
+  co_await commit;
+  is_changing_ = false;
 }
 
 Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttributes attributes) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(name));
   ECVOL_CO_RETURN_IF_ERROR(check_size(size));
   const TimePoint deadline = context_.get_io_deadline();
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(count_extents(std::min(size, layout_.get_capacity())), deadline));
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await wait_for_change(name, count_extents(std::min(size, layout_.get_capacity())), deadline));
   if (volume_ids_.contains(name))
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
   ECVOL_CO_RETURN_IF_ERROR(check_space(count_extents(size), size));
-  if (volume_ids_.size() >= layout_.max_volume_count || store_.get_last_volume_id() + 1 == ExtentOwner::kUnknown) {
+  if (entries_.size() >= layout_.max_volume_count || store_.get_last_volume_id() + 1 == ExtentOwner::kUnknown) {
     co_return make_error(ErrorCode::kResourceExhausted, "cannot create volume {}: the set holds at most {} volumes",
                          quote_name(name), layout_.max_volume_count);
   }
@@ -284,7 +291,7 @@ Task<Status> Catalog::change_volume(VolumeEntry volume, uint64_t added_extent_co
   ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
   reserved_extent_count_ += added_extent_count;
   update_totals();
-  co_return co_await apply_change(commit_volume(std::move(volume)), deadline);
+  co_return co_await apply_change(run_exclusively(commit_volume(std::move(volume))), deadline);
 }
 
 Task<> Catalog::commit_volume(VolumeEntry volume) {
@@ -306,7 +313,7 @@ void Catalog::retire_name(VolumeEntry& volume) {
 Task<Status> Catalog::rename_volume(std::string name, std::string new_name) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(new_name));
   const TimePoint deadline = context_.get_io_deadline();
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(new_name, 0, deadline));
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) co_return entry.status();
   if (volume_ids_.contains(new_name))
@@ -326,8 +333,9 @@ Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor
   queued_updates_.push_back(update);
   co_await array_.sessions.wait_for_command(changed_, [&] { return update->result || !is_changing_; }, deadline);
   Status status;
-  if (!update->result) status = co_await wait_for_turn(deadline);
-  if (!update->result && status.ok()) status = co_await apply_change(commit_attribute_updates(), deadline);
+  if (!update->result) status = co_await wait_for_pending_change(update->name, deadline);
+  if (!update->result && status.ok())
+    status = co_await apply_change(run_exclusively(commit_attribute_updates()), deadline);
   // The editor must not run after its caller has returned.
   std::erase(queued_updates_, update);
   co_return update->result.value_or(status);
@@ -383,7 +391,7 @@ Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
     return count_extents(std::max(size, old_size)) - count_extents(old_size);
   };
   ECVOL_CO_RETURN_IF_ERROR(
-      co_await wait_for_change(std::min<uint64_t>(count_added_extents(), layout_.extent_count), deadline));
+      co_await wait_for_change(name, std::min<uint64_t>(count_added_extents(), layout_.extent_count), deadline));
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) co_return entry.status();
   VolumeEntry volume = (*entry)->volume;
@@ -400,7 +408,7 @@ Task<Status> Catalog::delete_volume(std::string name) {
   const TimePoint deadline = context_.get_io_deadline();
   const TimePoint close_deadline = get_time() + kCloseGrace;
   while (true) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(0, deadline));
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, 0, deadline));
     const Result<Entry*> entry = find_entry(name);
     if (!entry.ok()) co_return entry.status();
     if ((*entry)->volume.attributes.contains(kProtectedAttribute)) {
@@ -411,8 +419,7 @@ Task<Status> Catalog::delete_volume(std::string name) {
       const VolumeEntry& volume = (*entry)->volume;
       ECVOL_CO_RETURN_IF_ERROR(
           check_name_retirement(volume.name, volume.id, volume.attributes, store_.get_former_name_holders()));
-      volume_ids_.erase(volume.name);
-      co_return co_await apply_change(commit_deletion(**entry), deadline);
+      co_return co_await apply_change(run_deletion(**entry), deadline);
     }
     if (get_time() >= close_deadline) {
       co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is in use by {} connections", quote_name(name),
@@ -422,15 +429,25 @@ Task<Status> Catalog::delete_volume(std::string name) {
   }
 }
 
+// The volume's last writes may wait for its lane without a time limit, so other changes go on until they have ended.
+Task<> Catalog::run_deletion(Entry entry) {
+  const std::array names = {entry.volume.name, get_identity(entry.volume)};
+  volume_ids_.erase(entry.volume.name);
+  deleted_names_.insert(names.begin(), names.end());
+  retire_name(entry.volume);
+  co_await run_on(entry.state->get_executor(), entry.state->retire_volume());
+  if (co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }))
+    co_await run_exclusively(commit_deletion(std::move(entry)));
+  for (const std::string& name : names) deleted_names_.erase(name);
+}
+
 Task<> Catalog::commit_deletion(Entry entry) {
   const uint32_t volume_id = entry.volume.id;
-  co_await run_on(entry.state->get_executor(), entry.state->retire_volume());
   // The journal still has what the volume has trimmed, and no extent would remind a later controller of that (J10).
   if (entries_.at(volume_id).allocated_extent_count == 0) {
     journal_space_.request_erasure();
     if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return;
   }
-  retire_name(entry.volume);
   if (!co_await store_.erase_volume(volume_id)) co_return;
   std::vector<uint32_t> extents;
   for (uint32_t extent = 0; extent < layout_.extent_count; ++extent) {
@@ -473,7 +490,7 @@ Task<Status> Catalog::drain(TimePoint deadline) {
   const TimePoint zeroing_deadline = get_time() + context_.timeouts.stop_zeroing_timeout;
   const auto is_idle = [&] {
     const uint64_t zero_size = freeing_extent_count_ * layout_.get_extent_row_count() * kBlockSize;
-    return *idle_count == volume_count && !is_changing_ && rewrite_count_ == 0 &&
+    return *idle_count == volume_count && !is_changing_ && deleted_names_.empty() && rewrite_count_ == 0 &&
            (zero_size == 0 || (zero_size > kMaxDrainedZeroSize && get_time() >= zeroing_deadline));
   };
   if (!co_await context_.scope.wait_until(changed_, is_idle, deadline))

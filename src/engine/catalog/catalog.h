@@ -91,13 +91,16 @@ class Catalog {
   uint64_t count_extents(uint64_t size) const { return divide_rounding_up(size, layout_.get_extent_size()); }
   void update_totals();
   // Waits for the earlier change, and briefly for freed extents if `extent_count` needs them.
-  Task<Status> wait_for_change(uint64_t extent_count, TimePoint deadline);
-  Task<Status> wait_for_turn(TimePoint deadline);
+  Task<Status> wait_for_change(std::string name, uint64_t extent_count, TimePoint deadline);
+  // Also waits for the deletion of a volume that has `name` as its name or identity.
+  Task<Status> wait_for_pending_change(std::string name, TimePoint deadline);
   uint64_t count_unreserved_extents() const;
   Status check_space(uint64_t extent_count, uint64_t size) const;
   // The change continues after a timeout, because a submitted record is never abandoned.
   Task<Status> apply_change(Task<> change, TimePoint deadline);
-  Task<> run_change(Task<> change, std::shared_ptr<bool> is_finished);
+  Task<> report_completion(Task<> change, std::shared_ptr<bool> is_finished);
+  // No other change of the volume table starts during `commit`, which therefore waits for no volume's writes.
+  Task<> run_exclusively(Task<> commit);
   // Adds or replaces an entry of the volume table. `added_extent_count` extents are reserved for it.
   Task<Status> change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline);
   Status check_entry_size(const VolumeEntry& volume) const;
@@ -106,6 +109,7 @@ class Catalog {
   Task<Status> store_attributes(const AttributeUpdate& update, AttributeBatch& batch);
   void retire_name(VolumeEntry& volume);
   Task<> commit_volume(VolumeEntry volume);
+  Task<> run_deletion(Entry entry);
   Task<> commit_deletion(Entry entry);
   Task<> count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count);
 
@@ -147,6 +151,7 @@ class Catalog {
   VolumeServices services_;
   CatalogTotals totals_;
   std::map<std::string, uint32_t> volume_ids_;
+  absl::btree_set<std::string> deleted_names_;  // And identities, until the deletion is committed.
   std::map<uint32_t, Entry> entries_;
   absl::btree_set<uint32_t> free_extents_;
   absl::btree_set<uint32_t> unzeroed_extents_;  // No record names them. zero_extents() runs while there are any.

@@ -136,9 +136,9 @@ Task<bool> Catalog::repair_extent(uint32_t extent) {
 
 Task<Status> Catalog::restore_catalog() {
   const TimePoint deadline = context_.get_io_deadline();
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_turn(deadline));
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_pending_change(/*name=*/"", deadline));
   if (!totals_.is_damaged) co_return absl::FailedPreconditionError("the catalog is not damaged");
-  co_return co_await apply_change(commit_restoration(), deadline);
+  co_return co_await apply_change(run_exclusively(commit_restoration()), deadline);
 }
 
 Task<> Catalog::commit_restoration() {
