@@ -10,7 +10,7 @@ A seventh reviewer (a model) read the changes from 894355b to 45c8664. Two tests
 
 ## The last checks
 
-- **Seeds.** [The sweeps](bugs/failing-seeds-beyond-p-losses.md) at 45c8664 and f50a3d3 had no failure in 29,383 seeds. At 5a280d4, [5 of 26,544 failed](bugs/untraced-random-runs.md). No build has run 50,000 without a failure.
+- **Seeds.** [The sweeps](bugs/failing-seeds-beyond-p-losses.md) at 45c8664 and f50a3d3 had no failure in 29,383 seeds. At 5a280d4, [5 of 26,544 failed](bugs/five-random-runs.md). No build has run 50,000 without a failure.
 - **Campaigns.** Ten with `--faults 30 --media-error-overlap 12s` (seeds 801 to 810) passed at 45c8664, on a busy machine.
 - **The testers' scripts for 3.0.0.** At 45c8664, 95 of 108 ended with status 0, five of them only after a missing library was installed, and one of those was inconclusive. Three show known issues:
   late writes, the unproved record, and in about a third of its runs the lost row of the checksum log. The other ten stop in their set-up, nine of them because they expect the format, the arguments or a behaviour of 3.0.0, or a faster machine, and one for a fault of its own.

@@ -13,7 +13,6 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [`recover` can cost the blocks of dead members](recover-decodes-half-written-rows.md) | `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers`, `HalfWrittenRowTest.TwoTornParitiesBesideNewDataDecodeADeadMember` |
 | [Blocks stay bad after their media errors have ended](replay-made-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRelease`, `RestoredRowTest.BlocksStayReadableAfterACrashBeforeTheNextCheckpoint` |
 | [Blocks beside a bad one stay bad](earlier-discard-makes-a-loss-final.md) | `DiscardedNeighborTest.ParityRestoresABlockBesideThreeReturnedPlaceholders` |
-| [Two writes to one block of a replacement can overlap](untraced-random-runs.md) | `test_random_run_has_no_violation` |
 | [One lost row of the checksum log costs all checksums](lost-log-row-fails-unrelated-blocks.md) | `LogDamageTest.LostFullRowFailsNoBlockThatItDoesNotDescribe` |
 | [A read can return a corrupt block](limits-of-the-checksums.md) | `UnconvertedReadTest.*WithPDeadMembers`, `test_corrupt_block_with_the_entry_of_the_written_one_is_not_answered` |
 | [Intact blocks read as errors after a restart](state-log-overflow-made-losses-final.md) | `WidenedMarkTest.BlocksBetweenCorruptOnesAreReadableAfterARestart` |
@@ -40,6 +39,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A reply can take more than 5 s](late-replies-during-long-media-errors.md) | `HeldRecordTest.WriteThatADiskHoldsAfterAnOutageMeetsTheBound` |
 | [A read of a row with hung sectors can take more than 5 s](late-answer-delays-a-hung-read.md) | `LateAnswerTest.HungRowGetsItsErrorInTime` |
 | [A slow disk can delay writes for more than 5 s](earlier-slowness-delays-an-eviction.md) | `SlowZeroingTest.WriteMeetsTheBoundAfterAnotherDiskWasSlow` |
+| [A write can take more than 5 s](late-end-of-an-outage-delays-a-reply.md) | `LateUnblockingTest.WriteMeetsTheBoundAfterAnOutageOfAnyDuration` |
 | [The whole range of an interrupted trim fails](long-trim-is-not-atomic.md) | `UndecidedTrimTest.WholeBlocksAreReadable` |
 | [A trim above 32 MiB can fail with `ENOSPC`](long-trim-times-out-in-a-full-table.md) | `LongTrimTest.SlowDisksFailNoTrimInAFullVolumeTable` |
 | [A restart during a failed switch to a former disk leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |

@@ -22,7 +22,7 @@ A change to the engine redraws the runs, so a seed holds only for its build.
 | 894355b, from seed 70000000 | 40,274 | 3 |
 | 45c8664, from seed 72000000 | 16,987 | 0 |
 | f50a3d3, from seeds 73000000 and 74000000 | 12,396 | 0 |
-| 5a280d4, from seed 75000000 | 26,544 | [5](untraced-random-runs.md) |
+| 5a280d4, from seed 75000000 | 26,544 | [5](five-random-runs.md) |
 
 Of the 15 failures from fe2c86c to e5ee374, 12 reached the verification, and had intact data and parity. The other three were faults of the simulated operator.
 At 79bfeab, 63001154 was a hang, and the other 15 were errors or late replies with intact data and parity. Both failures at 4dbee0c were late replies with intact data and parity.
