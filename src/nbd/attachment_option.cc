@@ -1,0 +1,91 @@
+#include "nbd/attachment_option.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace ecvol::nbd {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostIdentity, name, machine_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIdentity, boot_id, pid, start_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentEntry, volume, id, process, guest, is_revoked)
+
+namespace {
+
+// Indexed by AttachmentOperation.
+constexpr std::array<std::string_view, 3> kOperationNames = {"attach", "detach", "list"};
+
+std::string format_document(const nlohmann::json& document) {
+  return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+Status check_attachment_request(const AttachmentRequest& request) {
+  ECVOL_RETURN_IF_ERROR(check_attachment_field("host name", request.host.name));
+  ECVOL_RETURN_IF_ERROR(check_attachment_field("machine id", request.host.machine_id));
+  if (request.operation != AttachmentOperation::kAttach) return {};
+  ECVOL_RETURN_IF_ERROR(check_attachment_field("boot id", request.process.boot_id));
+  return request.guest.empty() ? Status() : check_attachment_field("guest", request.guest);
+}
+
+}  // namespace
+
+Status check_attachment_field(std::string_view field_name, std::string_view value) {
+  if (!value.empty() && value.size() <= kMaxAttachmentFieldLength && std::ranges::all_of(value, absl::ascii_isgraph))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument, "the {} must be 1 to {} printable ASCII characters without spaces",
+                    field_name, kMaxAttachmentFieldLength);
+}
+
+std::string encode_attachment_request(const AttachmentRequest& request) {
+  nlohmann::json document = {{"operation", kOperationNames[static_cast<size_t>(request.operation)]},
+                             {"host", request.host}};
+  if (request.operation != AttachmentOperation::kList) document["volume"] = request.volume;
+  if (request.operation == AttachmentOperation::kDetach) document["id"] = request.id;
+  if (request.operation == AttachmentOperation::kAttach) {
+    document["process"] = request.process;
+    document["guest"] = request.guest;
+    document["is_incoming"] = request.is_incoming;
+    document["is_read_only"] = request.is_read_only;
+  }
+  return format_document(document);
+}
+
+Result<AttachmentRequest> decode_attachment_request(std::string_view data) {
+  AttachmentRequest request;
+  try {
+    const nlohmann::json document = nlohmann::json::parse(data);
+    const auto operation_name = document.at("operation").get<std::string>();
+    const auto* const name = std::ranges::find(kOperationNames, operation_name);
+    if (name == kOperationNames.end())
+      return make_error(ErrorCode::kInvalidArgument, "unknown attachment operation '{}'", operation_name);
+    request.operation = static_cast<AttachmentOperation>(name - kOperationNames.begin());
+    document.at("host").get_to(request.host);
+    if (request.operation != AttachmentOperation::kList) document.at("volume").get_to(request.volume);
+    if (request.operation == AttachmentOperation::kDetach) document.at("id").get_to(request.id);
+    if (request.operation == AttachmentOperation::kAttach) {
+      document.at("process").get_to(request.process);
+      request.guest = document.value("guest", "");
+      request.is_incoming = document.value("is_incoming", false);
+      request.is_read_only = document.value("is_read_only", false);
+    }
+  } catch (const nlohmann::json::exception& exception) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed attachment request: {}", exception.what());
+  }
+  ECVOL_RETURN_IF_ERROR(check_attachment_request(request));
+  return request;
+}
+
+std::string encode_attachment_entry(const AttachmentEntry& entry) {
+  return format_document(entry);
+}
+
+Result<AttachmentEntry> decode_attachment_entry(std::string_view data) {
+  try {
+    return nlohmann::json::parse(data).get<AttachmentEntry>();
+  } catch (const nlohmann::json::exception& exception) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed attachment entry: {}", exception.what());
+  }
+}
+
+}  // namespace ecvol::nbd

@@ -1,0 +1,95 @@
+// The private extensions of NBD between ecvol-agent and a controller (docs/agent.md).
+//
+// kOptAttachment carries one AttachmentRequest as JSON. The server answers with a kRepAttachment for each
+// AttachmentEntry and then NBD_REP_ACK, or with an error reply, and the handshake continues. A controller that is not
+// active closes the connection.
+//
+// kOptProbes has no data. After its NBD_REP_ACK, the server may send a Probe between any two replies. The client
+// answers with a request of type kCommandProbeAnswer whose cookie is the probe's token, and that request gets no reply.
+// The answer confirms that the authors of all earlier, unanswered writes were connected after the probe was sent. A
+// TCP acknowledgement confirms nothing on such a connection.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "nbd/protocol.h"
+
+namespace ecvol::nbd {
+
+inline constexpr uint32_t kOptAttachment = 0x45430001;
+inline constexpr uint32_t kOptProbes = 0x45430002;
+inline constexpr uint32_t kRepAttachment = 0x45430001;
+inline constexpr uint32_t kProbeMagic = 0x45435052;
+inline constexpr Command kCommandProbeAnswer{0x4543};
+// The answer follows the requests in transit, so the server must read past a waiting write. At most this many bytes lie
+// between the end of an unanswered write and the answer.
+inline constexpr uint64_t kMaxBytesBeforeProbeAnswer = 16 * kMiB;
+// The id under which a client reads a volume without an attachment.
+inline constexpr std::string_view kReadOnlyAttachmentId = "ro";
+// Of a host name, a machine id, a boot id and a guest. They consist of printable ASCII characters other than space.
+inline constexpr size_t kMaxAttachmentFieldLength = 64;
+
+struct Probe {
+  Uint32 magic = kProbeMagic;
+  Uint32 reserved;
+  Uint64 token;
+};
+static_assert(sizeof(Probe) == sizeof(SimpleReplyHeader));
+
+struct HostIdentity {
+  bool operator==(const HostIdentity&) const = default;
+
+  std::string name;
+  std::string machine_id;
+};
+
+struct ProcessIdentity {
+  bool operator==(const ProcessIdentity&) const = default;
+
+  std::string boot_id;
+  uint32_t pid = 0;
+  uint64_t start_time = 0;  // In clock ticks since the boot.
+};
+
+enum class AttachmentOperation : uint8_t {
+  kAttach,  // Returns one entry. Its id is kReadOnlyAttachmentId if the client may not or will not write.
+  kDetach,  // Returns no entry. It also succeeds if the attachment or the volume is absent.
+  kList,    // Returns the entries of `host` in all volumes that the client may write.
+};
+
+struct AttachmentRequest {
+  bool operator==(const AttachmentRequest&) const = default;
+
+  AttachmentOperation operation = AttachmentOperation::kList;
+  HostIdentity host;
+  std::string volume;  // NAME[@IDENTITY], for kAttach and kDetach.
+  std::string id;      // For kDetach.
+  // For kAttach:
+  ProcessIdentity process;
+  std::string guest;          // QEMU's -uuid. Empty for any other process.
+  bool is_incoming = false;   // The process is the destination of a live migration.
+  bool is_read_only = false;  // The request only resolves `volume`, and needs only the right to read it.
+};
+
+struct AttachmentEntry {
+  bool operator==(const AttachmentEntry&) const = default;
+
+  std::string volume;  // NAME@IDENTITY. The export name is VOLUME+ID.
+  std::string id;
+  ProcessIdentity process;
+  std::string guest;
+  bool is_revoked = false;
+};
+
+// Fails with kInvalidArgument unless `value` has 1 to kMaxAttachmentFieldLength allowed characters.
+Status check_attachment_field(std::string_view field_name, std::string_view value);
+
+// The decoders ignore unknown fields, and fail with kInvalidArgument.
+std::string encode_attachment_request(const AttachmentRequest& request);
+Result<AttachmentRequest> decode_attachment_request(std::string_view data);
+std::string encode_attachment_entry(const AttachmentEntry& entry);
+Result<AttachmentEntry> decode_attachment_entry(std::string_view data);
+
+}  // namespace ecvol::nbd
