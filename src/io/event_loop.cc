@@ -59,6 +59,7 @@ struct EventLoop::KernelState {
     return make_system_error(ErrorCode::kUnavailable, errno, fmt::format("cannot watch descriptor {}", descriptor));
   }
 
+  bool has_unsubmitted_operation() const { return has_ring && io_uring_sq_ready(&ring) > 0; }
   std::span<epoll_event> get_events() { return std::span(events).first(std::max(event_count, 0)); }
 
   FileDescriptor epoll;
@@ -99,6 +100,14 @@ Status EventLoop::initialize() {
   static std::once_flag signal_flag;
   std::call_once(signal_flag, [] { std::signal(SIGPIPE, SIG_IGN); });
 
+  kernel_->epoll = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  if (kernel_->epoll) kernel_->wakeup = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!kernel_->wakeup) return make_system_error(ErrorCode::kResourceExhausted, errno, "cannot create an event loop");
+  ECVOL_RETURN_IF_ERROR(kernel_->add_descriptor(kernel_->wakeup.get(), EPOLLIN | EPOLLET));
+  return options_.uses_io_uring ? create_ring() : Status();
+}
+
+Status EventLoop::create_ring() {
   io_uring_params parameters{.cq_entries = kCompletionEntryCount, .flags = IORING_SETUP_CQSIZE};
   if (const int result = io_uring_queue_init_params(kRingEntryCount, &kernel_->ring, &parameters); result < 0) {
     const bool is_disabled = result == -EPERM || result == -EACCES || result == -ENOSYS;
@@ -109,10 +118,6 @@ Status EventLoop::initialize() {
                                  : "cannot create an io_uring; check the limits on locked memory and open files");
   }
   kernel_->has_ring = true;
-  kernel_->epoll = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
-  if (kernel_->epoll) kernel_->wakeup = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!kernel_->wakeup) return make_system_error(ErrorCode::kResourceExhausted, errno, "cannot create an event loop");
-  ECVOL_RETURN_IF_ERROR(kernel_->add_descriptor(kernel_->wakeup.get(), EPOLLIN | EPOLLET));
   return kernel_->add_descriptor(kernel_->ring.ring_fd, EPOLLIN);
 }
 
@@ -237,7 +242,7 @@ io_uring_sqe* EventLoop::prepare_operation(RingOperation& operation) {
 
 bool EventLoop::has_ready_work() const {
   return !local_callbacks_.empty() || !batch_handlers_.empty() || !background_handlers_.empty() ||
-         has_remote_callbacks_.load() || io_uring_sq_ready(&kernel_->ring) > 0;
+         has_remote_callbacks_.load() || kernel_->has_unsubmitted_operation();
 }
 
 void EventLoop::wait_for_events() {
@@ -323,7 +328,7 @@ void EventLoop::dispatch_events() {
 }
 
 void EventLoop::submit_operations() {
-  if (io_uring_sq_ready(&kernel_->ring) == 0) return;
+  if (!kernel_->has_unsubmitted_operation()) return;
   // After a transient error the entries stay queued, and has_ready_work() keeps the loop awake to repeat the call.
   const int result = io_uring_submit(&kernel_->ring);
   ECVOL_CHECK(result >= 0 || result == -EAGAIN || result == -EBUSY || result == -EINTR);
@@ -331,7 +336,7 @@ void EventLoop::submit_operations() {
 
 void EventLoop::complete_operations() {
   io_uring_cqe* entry = nullptr;
-  while (io_uring_peek_cqe(&kernel_->ring, &entry) == 0) {
+  while (kernel_->has_ring && io_uring_peek_cqe(&kernel_->ring, &entry) == 0) {
     auto* const operation = static_cast<RingOperation*>(io_uring_cqe_get_data(entry));
     const int result = entry->res;
     io_uring_cqe_seen(&kernel_->ring, entry);

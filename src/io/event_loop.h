@@ -35,6 +35,8 @@ struct EventLoopOptions {
   // Yields the CPU in every iteration, and not only while polling. Such a loop runs in the idle time of a polling loop
   // on the same CPU, and delays it by one iteration at most.
   bool is_cooperative = false;
+  // Without it the loop has no prepare_operation() and no registered buffers, and runs where io_uring is disabled.
+  bool uses_io_uring = true;
 };
 
 class DescriptorWatcher {
@@ -119,6 +121,7 @@ class EventLoop final : public Executor {
  private:
   explicit EventLoop(EventLoopOptions options);
   Status initialize();
+  Status create_ring();
   bool has_ready_work() const;
   void wait_for_events();
   bool poll_for_events(TimePoint deadline);

@@ -217,7 +217,8 @@ void configure_stream_socket(int socket) {
     return;
   }
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // Detects a vanished peer after 2 minutes.
+  // Detects a vanished peer after 2 minutes. Keepalives do not run while data is unacknowledged.
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 120'000);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 60);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);

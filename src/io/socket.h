@@ -51,7 +51,7 @@ Result<Listener> listen_on(std::string_view host_port, bool allow_remote);
 // Runs on an EventLoop and never blocks it. Fails with kUnavailable, at the latest at `deadline`.
 Task<Result<FileDescriptor>> connect_to(HostPort address, TimePoint deadline);
 
-// Sets TCP_NODELAY, keepalive and Reno congestion control. Does nothing on a Unix socket.
+// Sets TCP_NODELAY, keepalive, TCP_USER_TIMEOUT and Reno congestion control. Does nothing on a Unix socket.
 void configure_stream_socket(int socket);
 
 // Raises the soft limit on open files to the hard limit.

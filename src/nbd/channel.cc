@@ -270,6 +270,14 @@ Duration Channel::query_silence() const {
   return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
 }
 
+uint32_t Channel::query_received_segment_count() const {
+  // The start of Linux's struct tcp_info, up to tcpi_segs_in, which the struct of glibc 2.36 lacks.
+  std::array<uint32_t, 36> fields{};
+  socklen_t size = sizeof(fields);
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, fields.data(), &size);
+  return fields.back();
+}
+
 Status Channel::check_usable(TimePoint deadline) const {
   if (!is_open() || is_input_finished()) return {ErrorCode::kUnavailable, "connection closed during the NBD handshake"};
   if (get_time() >= deadline) return {ErrorCode::kUnavailable, "timeout during the NBD handshake"};
@@ -299,16 +307,21 @@ Task<Status> Channel::send_all(Bytes data, TimePoint deadline) {
 
 Task<Result<std::optional<std::string>>> Channel::accept_tls(std::shared_ptr<const TlsCredentials> credentials,
                                                              TimePoint deadline) {
-  Result<std::unique_ptr<TlsSession>> session = TlsSession::create(std::move(credentials), *this);
+  ECVOL_CO_RETURN_IF_ERROR(co_await start_tls(std::move(credentials), "", deadline));
+  co_return tls_->get_identity();
+}
+
+Task<Status> Channel::start_tls(std::shared_ptr<const TlsCredentials> credentials, std::string server_name, TimePoint deadline) {
+  Result<std::unique_ptr<TlsSession>> session = TlsSession::create(std::move(credentials), *this, std::move(server_name));
   if (!session.ok()) co_return session.status();
   tls_ = std::move(*session);
-  while (true) {
+  for (bool is_first_step = true;; is_first_step = false) {
     ECVOL_CO_RETURN_IF_ERROR(check_usable(deadline));
-    const Result<bool> is_complete = is_readable() ? tls_->continue_handshake() : false;
+    const Result<bool> is_complete = is_readable() || is_first_step ? tls_->continue_handshake() : false;
     const Status send_status = co_await send_all({}, deadline);
     if (!is_complete.ok()) co_return is_complete.status();
     ECVOL_CO_RETURN_IF_ERROR(send_status);
-    if (*is_complete) co_return tls_->get_identity();
+    if (*is_complete) co_return Status();
     ECVOL_CO_RETURN_IF_ERROR(check_usable(deadline));
     co_await handshake_waiter_.wait_for_event(is_readable() ? get_time() + 1ns : deadline);
   }

@@ -74,6 +74,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   // The time since the peer's last packet. Zero for a socket without TCP, and for a peer that answers
   // the probes of its closed window.
   Duration query_silence() const;
+  // The TCP segments that the socket has received, keepalives included. It wraps around.
+  uint32_t query_received_segment_count() const;
   // Rounds down to whole TCP segments, unless `length` is below one or the socket has none.
   size_t round_to_segments(size_t length) const;
 
@@ -83,6 +85,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   // Returns the client's identity.
   Task<Result<std::optional<std::string>>> accept_tls(std::shared_ptr<const TlsCredentials> credentials,
                                                       TimePoint deadline);
+  // Either side, as the credentials select. A failed authentication is kPermissionDenied.
+  Task<Status> start_tls(std::shared_ptr<const TlsCredentials> credentials, std::string server_name, TimePoint deadline);
 
  private:
   void handle_events(uint32_t events) override;

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "nbd/client_handshake.h"
+#include "nbd/attachment_option.h"
 #include "nbd/output_queue.h"
 
 namespace ecvol {
@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxBytesPerTurn = 512 * kKiB;
 // A streamed read passes through a buffer of this size, which stays in the processor's cache.
 constexpr size_t kStreamPartSize = 128 * kKiB;
+// The protocol's limit of 2^20 descriptors.
+constexpr size_t kMaxBlockStatusLength = 8 * kMiB;
 
 Status decode_error(uint32_t error) {
   switch (error) {
@@ -31,6 +33,7 @@ Status decode_error(uint32_t error) {
 }
 
 bool has_valid_buffers(const NbdRequest& request) {
+  if (request.command == NbdCommand::kBlockStatus) return request.descriptors != nullptr && request.ranges.empty();
   if (request.command != NbdCommand::kRead && request.command != NbdCommand::kWrite) return true;
   if (request.consumer != nullptr) return request.command == NbdCommand::kRead && request.ranges.empty();
   uint64_t length = 0;
@@ -47,6 +50,29 @@ uint16_t get_required_flags(const NbdRequest& request) {
   return flags;
 }
 
+// The length of the field that follows the header of a structured reply chunk: an offset, a context id or an error.
+size_t get_chunk_field_length(uint16_t type) {
+  if (type == nbd::kReplyTypeOffsetData) return sizeof(nbd::Uint64);
+  return type == nbd::kReplyTypeBlockStatus || type == nbd::kReplyTypeError ? sizeof(nbd::Uint32) : 0;
+}
+
+Task<Result<nbd::NegotiatedExport>> request_export(nbd::ClientHandshake& handshake, const NbdClientOptions& options) {
+  if (options.confirm_probe) handshake.queue_option(nbd::kOptProbes);
+  if (options.uses_block_status) {
+    handshake.queue_option(nbd::kOptStructuredReply);
+    handshake.queue_option(nbd::kOptSetMetaContext, nbd::encode_string(options.export_name) +
+                                                        nbd::encode_messages(nbd::Uint32(1)) +
+                                                        nbd::encode_string(nbd::kAllocationContext));
+  }
+  handshake.queue_export_option(nbd::kOptGo, options.export_name);
+  if (options.confirm_probe) ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptProbes)).status());
+  if (options.uses_block_status) {
+    ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptStructuredReply)).status());
+    ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptSetMetaContext, nbd::kRepMetaContext)).status());
+  }
+  co_return co_await handshake.receive_export(nbd::kOptGo);
+}
+
 }  // namespace
 
 // Shared with the callbacks that run after the NbdClient is destroyed.
@@ -56,18 +82,26 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
  public:
   Connection(FileDescriptor socket, bool is_background) : BatchHandler(is_background), channel_(std::move(socket)) {}
 
-  Task<Status> negotiate(std::string export_name, TimePoint deadline) {
+  Task<Status> negotiate(NbdClientOptions options) {
     ECVOL_CO_RETURN_IF_ERROR(channel_.attach());
-    const Result<nbd::NegotiatedExport> negotiated =
-        co_await nbd::request_export(channel_, std::move(export_name), deadline);
-    if (!negotiated.ok()) co_return negotiated.status();
+    nbd::ClientHandshake handshake(channel_, get_time() + options.timeout);
+    ECVOL_CO_RETURN_IF_ERROR(co_await handshake.start(options.tls));
+    const Result<nbd::NegotiatedExport> negotiated = co_await request_export(handshake, options);
+    if (!negotiated.ok()) {
+      handshake.abort();
+      co_return make_error(negotiated.status().code(), "cannot open export '{}': {}", options.export_name,
+                           get_message(negotiated.status()));
+    }
     export_ = *negotiated;
+    uses_structured_replies_ = options.uses_block_status;
+    confirm_probe_ = std::move(options.confirm_probe);
     channel_.set_watcher(*this);
     loop_.schedule_batch(*this);
     co_return Status();
   }
 
   const nbd::NegotiatedExport& get_export() const { return export_; }
+  nbd::Channel& get_channel() { return channel_; }
   bool is_connected() const { return failure_.ok(); }
 
   void submit(NbdRequest& request) {
@@ -103,7 +137,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   void close(std::string_view reason) {
     if (!failure_.ok()) return;
     failure_ = make_error(ErrorCode::kUnavailable, "{}", reason);
-    if (free_submission_indexes_.size() == submissions_.size()) {
+    if (free_submission_indexes_.size() == submissions_.size() && output_.is_empty()) {
       const nbd::RequestHeader header{.type = static_cast<uint16_t>(NbdCommand::kDisconnect)};
       const iovec buffer = nbd::make_iovec(nbd::view_bytes(header));
       channel_.send({&buffer, 1}, false);
@@ -133,6 +167,16 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     uint32_t unanswered_count = 0;
     uint32_t error = 0;
     absl::InlinedVector<Part, 1> parts;  // Never reallocated while their headers are in output_.
+  };
+
+  struct ProbeAnswer {
+    nbd::RequestHeader header;
+    uint64_t output_end_position = 0;
+  };
+  // A simple reply, a probe, or the header of a chunk with its first field. The cookie is at the same offset in each.
+  struct MessageHeader {
+    nbd::StructuredReplyHeader chunk;
+    nbd::Uint64 field;
   };
 
   Submission& allocate_submission(NbdRequest& request, size_t part_count) {
@@ -202,33 +246,54 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     }
   }
 
+  // Every message begins with 16 bytes, which tell how many more belong to its header.
   size_t receive_header() {
-    const iovec buffer = nbd::make_iovec(nbd::view_mutable_bytes(reply_));
-    const size_t length = channel_.receive({&buffer, 1}, received_length_, sizeof(reply_), read_ahead_length_);
+    const iovec buffer = nbd::make_iovec(nbd::view_mutable_bytes(header_).first(header_length_));
+    const size_t length = channel_.receive({&buffer, 1}, received_length_, header_length_, read_ahead_length_);
     received_length_ += length;
-    if (received_length_ == sizeof(reply_)) handle_header();
+    if (received_length_ < header_length_) return length;
+    header_length_ = get_header_length();
+    if (received_length_ < header_length_) return length;
+    received_length_ = 0;
+    header_length_ = sizeof(nbd::SimpleReplyHeader);
+    handle_header();
     return length;
   }
 
+  bool is_chunk() const { return uses_structured_replies_ && header_.chunk.magic == nbd::kStructuredReplyMagic; }
+
+  size_t get_header_length() const {
+    return is_chunk() ? sizeof(header_.chunk) + get_chunk_field_length(header_.chunk.type) : sizeof(nbd::SimpleReplyHeader);
+  }
+
+  template <nbd::WireMessage T>
+  T read_header_field(size_t offset = 0) const {
+    T field;
+    std::ranges::copy(nbd::view_bytes(header_).subspan(offset, sizeof(T)), nbd::view_mutable_bytes(field).begin());
+    return field;
+  }
+
   void handle_header() {
-    received_length_ = 0;
-    const auto index = static_cast<uint32_t>(reply_.cookie);
+    if (confirm_probe_ && header_.chunk.magic == nbd::kProbeMagic) return answer_probe();
+    const uint64_t cookie = header_.chunk.cookie;
+    const auto index = static_cast<uint32_t>(cookie);
     Submission* const submission = index < submissions_.size() ? &submissions_[index] : nullptr;
-    const auto part_index = static_cast<uint16_t>(reply_.cookie >> 32);
+    const auto part_index = static_cast<uint16_t>(cookie >> 32);
     Part* const part =
         submission != nullptr && part_index < submission->parts.size() ? &submission->parts[part_index] : nullptr;
-    if (reply_.magic != nbd::kSimpleReplyMagic || part == nullptr || part->header.cookie != reply_.cookie ||
-        part->output_end_position.value_or(UINT64_MAX) > output_.get_sent_position()) {
+    if (part == nullptr || part->header.cookie != cookie ||
+        part->output_end_position.value_or(UINT64_MAX) > output_.get_sent_position() ||
+        !(is_chunk() ? decode_chunk(part->header) : decode_simple_reply(part->header))) {
       close("the NBD server sent a reply that matches no request");
       return;
     }
     part->output_end_position.reset();
-    if (reply_.error == nbd::kErrorShutdown) {
+    if (reply_error_ == nbd::kErrorShutdown) {
       close("the NBD server is shutting down");
-    } else if (reply_.error == 0 && part->header.get_command() == NbdCommand::kRead && part->header.length > 0) {
+    } else if (payload_length_ > 0) {
       payload_submission_ = submission;
       payload_part_ = part;
-      read_ahead_length_ = nbd::choose_read_ahead_length(part->header.length, sizeof(reply_));
+      read_ahead_length_ = nbd::choose_read_ahead_length(payload_length_, get_read_header_length());
     } else {
       // Replies without a payload come in runs as well.
       read_ahead_length_ = std::max<size_t>(read_ahead_length_, kBlockSize);
@@ -236,21 +301,87 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     }
   }
 
+  size_t get_read_header_length() const {
+    return uses_structured_replies_ ? sizeof(header_) : sizeof(nbd::SimpleReplyHeader);
+  }
+
+  // These two set reply_error_ and payload_length_, and return false unless the header is a reply to `request`.
+  bool decode_simple_reply(const nbd::RequestHeader& request) {
+    const auto reply = read_header_field<nbd::SimpleReplyHeader>();
+    reply_error_ = reply.error;
+    payload_length_ = reply_error_ == 0 && request.get_command() == NbdCommand::kRead ? uint32_t{request.length} : 0;
+    return reply.magic == nbd::kSimpleReplyMagic && (reply_error_ != 0 || request.get_command() != NbdCommand::kBlockStatus);
+  }
+
+  bool decode_chunk(const nbd::RequestHeader& request) {
+    const nbd::StructuredReplyHeader& chunk = header_.chunk;
+    const size_t field_length = get_chunk_field_length(chunk.type);
+    if (chunk.flags != nbd::kReplyFlagDone || chunk.length < field_length) return false;
+    reply_error_ = 0;
+    payload_length_ = chunk.length - field_length;
+    const NbdCommand command = request.get_command();
+    switch (chunk.type) {
+      case nbd::kReplyTypeNone:
+        return payload_length_ == 0 && command != NbdCommand::kBlockStatus &&
+               (command != NbdCommand::kRead || request.length == 0);
+      case nbd::kReplyTypeOffsetData:
+        return command == NbdCommand::kRead && payload_length_ == request.length &&
+               read_header_field<nbd::Uint64>(sizeof(chunk)) == request.offset;
+      case nbd::kReplyTypeBlockStatus:
+        return command == NbdCommand::kBlockStatus && payload_length_ > 0 && payload_length_ <= kMaxBlockStatusLength &&
+               payload_length_ % sizeof(nbd::BlockDescriptor) == 0;
+      case nbd::kReplyTypeError:
+        reply_error_ = read_header_field<nbd::Uint32>(sizeof(chunk));
+        return reply_error_ != 0 && payload_length_ <= sizeof(nbd::Uint16) + nbd::kMaxStringLength;
+      default:
+        return false;
+    }
+  }
+
+  void answer_probe() {
+    if (!confirm_probe_()) return close("the author of a write has closed its connection");
+    while (!probe_answers_.empty() && probe_answers_.front().output_end_position <= output_.get_sent_position())
+      probe_answers_.pop_front();
+    ProbeAnswer& answer = probe_answers_.emplace_back();
+    answer.header = {.type = static_cast<uint16_t>(nbd::kCommandProbeAnswer),
+                     .cookie = read_header_field<nbd::Probe>().token};
+    output_.append_bytes(nbd::make_iovec(nbd::view_bytes(answer.header)));
+    answer.output_end_position = output_.get_end_position();
+  }
+
   size_t receive_payload() {
     const NbdRequest& request = *payload_submission_->request;
     const Part& part = *payload_part_;
-    const size_t length = request.consumer != nullptr
-                              ? stream_payload(request)
-                              : channel_.receive(request.buffers.subspan(part.first_buffer, part.buffer_count),
-                                                 received_length_, get_turn_size(), read_ahead_length_);
+    size_t length = 0;
+    if (reply_error_ != 0 || request.command == NbdCommand::kBlockStatus) {
+      length = receive_chunk_data(request);
+    } else if (request.consumer != nullptr) {
+      length = stream_payload(request);
+    } else {
+      length = channel_.receive(request.buffers.subspan(part.first_buffer, part.buffer_count), received_length_,
+                                get_turn_size(), read_ahead_length_);
+    }
     received_length_ += length;
-    if (received_length_ == part.header.length) {
+    if (received_length_ == payload_length_) {
       received_length_ = 0;
       complete_part(*std::exchange(payload_submission_, nullptr));
     } else if (length != 0) {
       payload_submission_->request->record_progress();
     }
     return length;
+  }
+
+  // Block descriptors, or the message of an error, which is discarded.
+  size_t receive_chunk_data(const NbdRequest& request) {
+    iovec buffer{.iov_len = payload_length_};
+    if (reply_error_ == 0) {
+      request.descriptors->resize(payload_length_ / sizeof(nbd::BlockDescriptor));
+      buffer.iov_base = request.descriptors->data();
+    } else {
+      error_message_.resize(payload_length_);
+      buffer.iov_base = error_message_.data();
+    }
+    return channel_.receive({&buffer, 1}, received_length_, get_turn_size(), read_ahead_length_);
   }
 
   size_t stream_payload(const NbdRequest& request) {
@@ -272,7 +403,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   }
 
   void complete_part(Submission& submission) {
-    if (submission.error == 0) submission.error = reply_.error;
+    if (submission.error == 0) submission.error = reply_error_;
     if (--submission.unanswered_count != 0) {
       submission.request->record_progress();
       return;
@@ -289,9 +420,16 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   std::deque<Submission> submissions_;  // Never moves its elements, whose headers are in output_.
   std::vector<uint32_t> free_submission_indexes_;
   uint16_t request_serial_ = 0;
+  bool uses_structured_replies_ = false;
+  std::function<bool()> confirm_probe_;
+  std::deque<ProbeAnswer> probe_answers_;  // Their headers are in output_.
 
-  nbd::SimpleReplyHeader reply_;
-  Submission* payload_submission_ = nullptr;  // The read whose payload is being received.
+  MessageHeader header_;
+  size_t header_length_ = sizeof(nbd::SimpleReplyHeader);  // As far as it is known.
+  uint32_t reply_error_ = 0;
+  uint32_t payload_length_ = 0;
+  std::string error_message_;
+  Submission* payload_submission_ = nullptr;  // The request whose payload is being received.
   const Part* payload_part_ = nullptr;
   size_t received_length_ = 0;  // Of the header or of the payload.
   std::vector<uint8_t> partial_block_;
@@ -316,9 +454,12 @@ Task<Result<std::unique_ptr<NbdClient>>> NbdClient::connect(HostPort address, Nb
 
 Task<Result<std::unique_ptr<NbdClient>>> NbdClient::negotiate(FileDescriptor socket, NbdClientOptions options) {
   auto connection = std::make_shared<Connection>(std::move(socket), options.is_background);
-  ECVOL_CO_RETURN_IF_ERROR(
-      co_await connection->negotiate(std::move(options.export_name), get_time() + options.timeout));
+  ECVOL_CO_RETURN_IF_ERROR(co_await connection->negotiate(std::move(options)));
   co_return std::unique_ptr<NbdClient>(new NbdClient(std::move(connection)));
+}
+
+const nbd::NegotiatedExport& NbdClient::get_export() const {
+  return connection_->get_export();
 }
 
 uint64_t NbdClient::get_size() const {
@@ -335,6 +476,14 @@ bool NbdClient::is_read_only() const {
 
 bool NbdClient::is_connected() const {
   return connection_->is_connected();
+}
+
+void NbdClient::enable_frequent_keepalives() {
+  connection_->get_channel().enable_frequent_keepalives();
+}
+
+uint32_t NbdClient::query_received_segment_count() const {
+  return connection_->get_channel().query_received_segment_count();
 }
 
 void NbdClient::submit(NbdRequest& request) {

@@ -3,6 +3,7 @@
 
 #include <sys/uio.h>
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -11,7 +12,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "io/socket.h"
-#include "nbd/protocol.h"
+#include "nbd/client_handshake.h"
 
 namespace ecvol {
 
@@ -31,7 +32,7 @@ struct NbdRequest {
   // Called when one of `ranges` is answered and others are not. It must not use the client.
   virtual void record_progress() {}
 
-  NbdCommand command = NbdCommand::kRead;  // Not kDisconnect or kBlockStatus.
+  NbdCommand command = NbdCommand::kRead;  // Not kDisconnect.
   bool force_unit_access = false;
   uint64_t offset = 0;
   uint32_t length = 0;
@@ -41,30 +42,44 @@ struct NbdRequest {
   // Instead of `offset`: sends one NBD request for each range, at most 65536. The buffers belong to the ranges in
   // order, and none spans two. The request completes when all are answered, with the first error.
   std::span<const ByteRange> ranges;
+  // For kBlockStatus, which needs NbdClientOptions::uses_block_status: gets the extents of base:allocation.
+  std::vector<nbd::BlockDescriptor>* descriptors = nullptr;
 };
 
 struct NbdClientOptions {
   std::string export_name;
   Duration timeout = 5s;       // For the connection and the handshake. Requests have no timeout.
   bool is_background = false;  // The event loop serves its other connections first.
+  nbd::ClientTls tls;
+  // Negotiates base:allocation. The server must then answer each request with one structured reply chunk or a simple
+  // reply, as this project's does.
+  bool uses_block_status = false;
+  // If set, the client negotiates probes (attachment_option.h). It answers one if this returns true, and otherwise
+  // resets the connection. It must not use the client.
+  std::function<bool()> confirm_probe;
 };
 
 // Belongs to the EventLoop that connected it, and is destroyed there.
 class NbdClient {
  public:
-  // Fails with kNotFound for an unknown export, kPermissionDenied for a refused one, and otherwise with kUnavailable.
+  // The errors are those of nbd::ClientHandshake.
   static Task<Result<std::unique_ptr<NbdClient>>> connect(HostPort address, NbdClientOptions options);
   // The same on a connected, non-blocking socket.
   static Task<Result<std::unique_ptr<NbdClient>>> negotiate(FileDescriptor socket, NbdClientOptions options);
   // Closes the connection. Outstanding requests still complete.
   ~NbdClient();
 
+  const nbd::NegotiatedExport& get_export() const;
   uint64_t get_size() const;
   // Empty if the server sent no NBD_INFO_DESCRIPTION.
   const std::string& get_description() const;
   bool is_read_only() const;
   // False after close() and after the connection was lost.
   bool is_connected() const;
+  // For detecting a dead server: the first sends a keepalive after every second of silence, and the second changes with
+  // every packet from the server.
+  void enable_frequent_keepalives();
+  uint32_t query_received_segment_count() const;
   // Requests that are submitted in one iteration of the event loop are sent, in order, with one system call. Queue
   // depth is unlimited.
   void submit(NbdRequest& request);

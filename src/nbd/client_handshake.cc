@@ -1,71 +1,98 @@
 #include "nbd/client_handshake.h"
 
-#include <absl/strings/escaping.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 
 namespace ecvol::nbd {
 namespace {
+
+// The replies to one option, with their headers.
+constexpr size_t kMaxTotalReplyLength = 16 * kMiB;
 
 Status make_protocol_error(std::string_view reason) {
   return make_error(ErrorCode::kUnavailable, "invalid NBD handshake: {}", reason);
 }
 
-Status make_refusal_error(uint32_t reply_type, const std::string& export_name, const std::string& message) {
+Status make_refusal_error(uint32_t reply_type, std::string message) {
   ErrorCode code = ErrorCode::kUnavailable;
   if (reply_type == kRepErrUnknown) code = ErrorCode::kNotFound;
   if (reply_type == kRepErrPolicy || reply_type == kRepErrTlsReqd) code = ErrorCode::kPermissionDenied;
-  return make_error(code, "the server refused export '{}': {}", export_name, absl::Utf8SafeCHexEscape(message));
-}
-
-// Ends the handshake as the protocol requires. The reply to NBD_OPT_ABORT need not be awaited.
-Status abort_handshake(Channel& channel, Status error) {
-  const OptionHeader header{.option = kOptAbort};
-  const iovec buffer = make_iovec(view_bytes(header));
-  channel.send({&buffer, 1}, false);
-  return error;
+  std::ranges::replace_if(message, absl::ascii_iscntrl, '?');
+  return {code, message};
 }
 
 }  // namespace
 
-Task<Result<NegotiatedExport>> request_export(Channel& channel, std::string export_name, TimePoint deadline) {
+Task<Status> ClientHandshake::start(ClientTls tls) {
   Greeting greeting;
-  ECVOL_CO_RETURN_IF_ERROR(co_await channel.receive_all(view_mutable_bytes(greeting), deadline));
+  ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(greeting), deadline_));
   if (greeting.initial_magic != kInitialMagic || greeting.option_magic != kOptionMagic ||
       (greeting.flags & kFlagFixedNewstyle) == 0) {
     co_return make_protocol_error("the peer is not a fixed newstyle NBD server");
   }
-  const std::string data = encode_string(export_name) + encode_messages(Uint16(1), Uint16(kInfoDescription));
-  const std::string request =
-      encode_messages(Uint32(kFlagFixedNewstyle), OptionHeader{.option = kOptGo, .length = data.size()}) + data;
-  ECVOL_CO_RETURN_IF_ERROR(co_await channel.send_all(view_bytes(request), deadline));
+  output_ = encode_messages(Uint32(kFlagFixedNewstyle));
+  if (tls.credentials == nullptr) co_return Status();
+  queue_option(kOptStartTls);
+  Status status = (co_await receive_replies(kOptStartTls)).status();
+  if (status.ok()) status = co_await channel_.start_tls(tls.credentials, tls.server_name, deadline_);
+  co_return status.ok() || absl::IsUnavailable(status) ? status : Status(ErrorCode::kUnauthenticated, status.message());
+}
 
-  std::optional<ExportDescription> description;
-  std::string description_text;
-  while (get_time() < deadline) {
+void ClientHandshake::queue_option(uint32_t option, std::string_view data) {
+  output_ += encode_messages(OptionHeader{.option = option, .length = data.size()}).append(data);
+}
+
+Task<Result<std::vector<std::string>>> ClientHandshake::receive_replies(uint32_t option, uint32_t reply_type) {
+  const std::string output = std::exchange(output_, {});
+  ECVOL_CO_RETURN_IF_ERROR(co_await channel_.send_all(view_bytes(output), deadline_));
+  std::vector<std::string> payloads;
+  for (size_t total_length = 0; get_time() < deadline_;) {
     OptionReplyHeader header;
-    ECVOL_CO_RETURN_IF_ERROR(co_await channel.receive_all(view_mutable_bytes(header), deadline));
-    if (header.magic != kOptionReplyMagic || header.option != kOptGo || header.length > kMaxOptionLength) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(header), deadline_));
+    total_length += sizeof(header) + header.length;
+    if (header.magic != kOptionReplyMagic || header.option != option || header.length > kMaxOptionLength ||
+        total_length > kMaxTotalReplyLength) {
       co_return make_protocol_error("malformed option reply");
     }
     std::string payload(header.length, '\0');
-    ECVOL_CO_RETURN_IF_ERROR(co_await channel.receive_all(view_mutable_bytes(payload), deadline));
-    if ((header.type & kRepErrorBit) != 0) {
-      co_return abort_handshake(channel, make_refusal_error(header.type, export_name, payload));
-    }
-    if (header.type == kRepAck && description) {
-      co_return NegotiatedExport{
-          .size = description->size, .flags = description->flags, .description = description_text};
-    }
-    if (header.type != kRepInfo) co_return make_protocol_error("unexpected option reply");
+    ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(payload), deadline_));
+    if ((header.type & kRepErrorBit) != 0) co_return make_refusal_error(header.type, std::move(payload));
+    if (header.type == kRepAck) co_return payloads;
+    if (header.type != reply_type) co_return make_protocol_error("unexpected option reply");
+    payloads.push_back(std::move(payload));
+    co_await yield_execution();
+  }
+  co_return make_protocol_error("timeout");
+}
+
+void ClientHandshake::queue_export_option(uint32_t option, std::string_view export_name) {
+  queue_option(option, encode_string(export_name) + encode_messages(Uint16(1), Uint16(kInfoDescription)));
+}
+
+Task<Result<NegotiatedExport>> ClientHandshake::receive_export(uint32_t option) {
+  const Result<std::vector<std::string>> payloads = co_await receive_replies(option, kRepInfo);
+  if (!payloads.ok()) co_return payloads.status();
+  std::optional<ExportDescription> description;
+  std::string description_text;
+  for (const std::string& payload : *payloads) {
     FieldReader reader(payload);
     const uint16_t information_type = reader.read_field<Uint16>();
+    if (!reader.is_valid()) co_return make_protocol_error("malformed NBD_REP_INFO");
     if (information_type == kInfoDescription) description_text = payload.substr(sizeof(Uint16));
     if (information_type == kInfoExport) {
       description = reader.read_field<ExportDescription>();
       if (!reader.is_complete()) co_return make_protocol_error("malformed NBD_INFO_EXPORT");
     }
-    co_await yield_execution();
   }
-  co_return make_protocol_error("timeout");
+  if (!description) co_return make_protocol_error("NBD_INFO_EXPORT is missing");
+  co_return NegotiatedExport{.size = description->size, .flags = description->flags, .description = description_text};
+}
+
+void ClientHandshake::abort() {
+  const OptionHeader header{.option = kOptAbort};
+  const iovec buffer = make_iovec(view_bytes(header));
+  channel_.send({&buffer, 1}, false);
 }
 
 }  // namespace ecvol::nbd

@@ -1,4 +1,4 @@
-// The server side of TLS, on GnuTLS.
+// TLS for servers and clients, on GnuTLS.
 #pragma once
 
 #include <sys/uio.h>
@@ -24,6 +24,15 @@ struct NbdTlsOptions {
   bool is_required = false;  // Refuses every option before STARTTLS with NBD_REP_ERR_TLS_REQD.
 };
 
+// A client uses TLS if psk_file or ca_file is set.
+struct NbdClientTlsOptions {
+  std::string psk_file;          // As on the server.
+  std::string user_name;         // Selects a line of psk_file. It may be empty if that has only one.
+  std::string ca_file;           // The authority of the server's certificate, which must name the server's address.
+  std::string certificate_file;  // The client's own certificate chain and key, if the server requires them.
+  std::string key_file;
+};
+
 namespace nbd {
 
 // Immutable and shared by all sessions.
@@ -31,6 +40,7 @@ struct TlsCredentials;
 
 // Returns null if `options` enables no TLS.
 Result<std::shared_ptr<const TlsCredentials>> load_tls_credentials(const NbdTlsOptions& options);
+Result<std::shared_ptr<const TlsCredentials>> load_client_tls_credentials(const NbdClientTlsOptions& options);
 
 class CiphertextSource {
  public:
@@ -42,8 +52,9 @@ class CiphertextSource {
 // Never blocks: it reads from a CiphertextSource, and leaves the sending of get_output() to the caller.
 class TlsSession {
  public:
+  // The credentials select the side. A client verifies that the server's certificate is for `server_name`.
   static Result<std::unique_ptr<TlsSession>> create(std::shared_ptr<const TlsCredentials> credentials,
-                                                    CiphertextSource& source);
+                                                    CiphertextSource& source, std::string server_name = {});
   ~TlsSession();
 
   // Returns true when the handshake is complete, and false if it needs more input.
@@ -62,9 +73,11 @@ class TlsSession {
  private:
   TlsSession(std::shared_ptr<const TlsCredentials> credentials, CiphertextSource& source);
   Status initialize();
+  bool encrypt_bytes(Bytes data);
 
   std::shared_ptr<const TlsCredentials> credentials_;
   CiphertextSource& source_;
+  std::string server_name_;
   gnutls_session_int* session_ = nullptr;
   std::vector<uint8_t> output_;
 };

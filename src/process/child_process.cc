@@ -65,10 +65,12 @@ Result<pid_t> start_child_process(ChildProcessOptions options) {
   for (std::string& assignment : assignments) environment.push_back(assignment.data());
   environment.push_back(nullptr);
 
-  char* const arguments[] = {options.name.data(), nullptr};
+  std::vector<char*> arguments = {options.name.data()};
+  for (std::string& argument : options.arguments) arguments.push_back(argument.data());
+  arguments.push_back(nullptr);
   pid_t process_id = 0;
   const int error_number =
-      posix_spawn(&process_id, options.path.c_str(), &actions, &attributes, arguments, environment.data());
+      posix_spawn(&process_id, options.path.c_str(), &actions, &attributes, arguments.data(), environment.data());
   if (error_number == 0) return process_id;
   return make_system_error(ErrorCode::kUnavailable, error_number, fmt::format("cannot start '{}'", options.path));
 }

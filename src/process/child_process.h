@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -18,7 +19,8 @@ constexpr int kPassedDescriptor = 3;
 
 struct ChildProcessOptions {
   std::string path;
-  std::string name;       // The child's only argument, argv[0].
+  std::string name;       // argv[0].
+  std::vector<std::string> arguments;
   Environment variables;  // Added to the caller's environment.
   std::optional<int> passed_descriptor;
   bool discards_output = false;  // Standard output and standard error are /dev/null, as standard input always is.

@@ -11,7 +11,7 @@
 #include "tools/bench/report.h"
 #include "tools/bench/scenario.h"
 #include "tools/bench/setup_options.h"
-#include "tools/cluster/text_file.h"
+#include "process/text_file.h"
 
 namespace ecvol {
 

@@ -7,7 +7,7 @@
 #include "tools/bench/interruption.h"
 #include "tools/bench/scenario.h"
 #include "tools/bench/stream_reader.h"
-#include "tools/cluster/text_file.h"
+#include "process/text_file.h"
 
 namespace ecvol {
 namespace {

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "tools/cluster/local_cluster.h"
-#include "tools/cluster/text_file.h"
+#include "process/text_file.h"
 
 namespace ecvol {
 

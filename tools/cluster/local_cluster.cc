@@ -11,9 +11,9 @@
 
 #include "admin/client.h"
 #include "io/file_descriptor.h"
-#include "tools/cluster/process.h"
+#include "process/process.h"
 #include "tools/cluster/set_operations.h"
-#include "tools/cluster/text_file.h"
+#include "process/text_file.h"
 #include "tools/disk_server/control_client.h"
 
 namespace ecvol {

@@ -16,7 +16,7 @@
 #include "base/executor.h"
 #include "base/status.h"
 #include "tools/cluster/loop_disk.h"
-#include "tools/cluster/process.h"
+#include "process/process.h"
 
 namespace ecvol {
 

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "io/file_descriptor.h"
-#include "tools/cluster/process.h"
+#include "process/process.h"
 #include "tools/nvme_emulator/drive_state.h"
 
 namespace ecvol {

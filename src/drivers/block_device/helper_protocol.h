@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "engine/disk/disk.h"
-#include "io/file_descriptor.h"
+#include "io/socket_message.h"
 
 namespace ecvol {
 
@@ -50,21 +50,6 @@ struct SocketPair {
 
 // The sockets preserve message boundaries.
 Result<SocketPair> create_socket_pair();
-
-// Both return zero or an errno. `flags` may be MSG_DONTWAIT. The end of the stream is ECONNRESET. A short
-// message leaves the rest of `message` unchanged.
-int send_bytes(int socket, Bytes message, int flags, std::span<const int> descriptors);
-int receive_bytes(int socket, MutableBytes message, int flags, std::vector<FileDescriptor>* descriptors);
-
-template <typename Message>
-int send_message(int socket, const Message& message, int flags = 0, std::span<const int> descriptors = {}) {
-  return send_bytes(socket, {reinterpret_cast<const uint8_t*>(&message), sizeof(message)}, flags, descriptors);
-}
-
-template <typename Message>
-int receive_message(int socket, Message& message, int flags = 0, std::vector<FileDescriptor>* descriptors = nullptr) {
-  return receive_bytes(socket, {reinterpret_cast<uint8_t*>(&message), sizeof(message)}, flags, descriptors);
-}
 
 // A mapping of a whole memfd. Pages are allocated when they are first used.
 class SharedMemory {

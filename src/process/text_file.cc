@@ -1,4 +1,4 @@
-#include "tools/cluster/text_file.h"
+#include "process/text_file.h"
 
 #include <cstdio>
 #include <cstring>

@@ -1,4 +1,4 @@
-#include "tools/cluster/process.h"
+#include "process/process.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
@@ -18,7 +18,7 @@
 #include <future>
 #include <thread>
 
-#include "tools/cluster/text_file.h"
+#include "process/text_file.h"
 
 namespace ecvol {
 namespace {
@@ -34,6 +34,10 @@ std::vector<std::string> read_stat_fields(int process_id) {
   const size_t name_end = text.rfind(") ");
   if (name_end == std::string::npos) return {};
   return absl::StrSplit(text.substr(name_end + 2), ' ');
+}
+
+int open_process_descriptor(int process_id) {
+  return static_cast<int>(syscall(SYS_pidfd_open, process_id, 0));
 }
 
 struct ChildSettings {
@@ -94,19 +98,22 @@ int reap_child(pid_t process_id) {
 
 }  // namespace
 
+Process::Process(int id) : Process(id, open_process_descriptor(id)) {}
+
 // The descriptor is opened first: if the identity that is read afterwards matches, the descriptor refers to it.
-Process::Process(int id) : id_(id), descriptor_(static_cast<int>(syscall(SYS_pidfd_open, id, 0))) {
+Process::Process(int id, int descriptor) : id_(id), descriptor_(descriptor) {
   const std::vector<std::string> fields = read_stat_fields(id);
-  if (descriptor_ < 0 || fields.size() <= kStartTimeField) return;
-  identity_ = fmt::format("{} {} {}", id, fields[kStartTimeField], read_text_file("/proc/sys/kernel/random/boot_id"));
+  if (descriptor_ < 0 || fields.size() <= kStartTimeField || !absl::SimpleAtoi(fields[kStartTimeField], &start_time_)) return;
+  identity_ = fmt::format("{} {} {}\n", id, start_time_, read_boot_id());
 }
 
 Process::Process(Process&& other) noexcept
-    : id_(other.id_), descriptor_(std::exchange(other.descriptor_, -1)), identity_(std::move(other.identity_)) {}
+    : id_(other.id_), descriptor_(std::exchange(other.descriptor_, -1)), start_time_(other.start_time_), identity_(std::move(other.identity_)) {}
 
 Process& Process::operator=(Process&& other) noexcept {
   std::swap(id_, other.id_);
   std::swap(descriptor_, other.descriptor_);
+  std::swap(start_time_, other.start_time_);
   std::swap(identity_, other.identity_);
   return *this;
 }
@@ -144,6 +151,17 @@ std::optional<Process> Process::find_process(const std::string& identity) {
   return process;
 }
 
+Result<Process> Process::open_process(int id) {
+  const int descriptor = open_process_descriptor(id);
+  // The id of a thread gives EINVAL, or ENOENT since Linux 6.15.
+  if (descriptor < 0 && errno != ESRCH && errno != EINVAL && errno != ENOENT)
+    return make_error(ErrorCode::kUnavailable, "cannot open process {}: {}", id, std::strerror(errno));
+  Process process(id, descriptor);
+  if (descriptor < 0 || process.wait_for_exit(0s)) return make_error(ErrorCode::kNotFound, "process {} has ended", id);
+  if (process.identity_.empty()) return make_error(ErrorCode::kUnavailable, "cannot read /proc/{}/stat", id);
+  return process;
+}
+
 bool Process::is_paused() const {
   const std::vector<std::string> fields = read_stat_fields(id_);
   return !fields.empty() && fields[kStateField] == "T";
@@ -159,6 +177,16 @@ bool Process::wait_for_exit(Duration timeout) const {
   pollfd entry{.fd = descriptor_, .events = POLLIN};
   const int timeout_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
   return TEMP_FAILURE_RETRY(poll(&entry, 1, timeout_milliseconds)) > 0;
+}
+
+std::string read_boot_id() {
+  return std::string(absl::StripAsciiWhitespace(read_text_file("/proc/sys/kernel/random/boot_id")));
+}
+
+std::vector<std::string> read_command_line(int process_id) {
+  std::vector<std::string> arguments = absl::StrSplit(read_text_file(fmt::format("/proc/{}/cmdline", process_id)), '\0');
+  if (arguments.back().empty()) arguments.pop_back();
+  return arguments;
 }
 
 Result<std::string> run_command(const std::vector<std::string>& command) {

@@ -1,4 +1,4 @@
-// Child processes that can be found again, and signalled safely, by a later process.
+// Processes that can be found again, and signalled safely, by a later process.
 #pragma once
 
 #include <filesystem>
@@ -25,6 +25,8 @@ class Process {
   static Result<Process> spawn_process(const SpawnOptions& options);
   // Returns nothing unless the process that get_identity() described is still running.
   static std::optional<Process> find_process(const std::string& identity);
+  // Fails with kNotFound if no such process is running, and with another code if that is unknown.
+  static Result<Process> open_process(int id);
 
   Process(Process&& other) noexcept;
   Process& operator=(Process&& other) noexcept;
@@ -33,6 +35,10 @@ class Process {
   int get_id() const { return id_; }
   // The process id, the start time and the boot id, which together are never reused.
   const std::string& get_identity() const { return identity_; }
+  // In clock ticks since the boot.
+  uint64_t get_start_time() const { return start_time_; }
+  // Becomes readable when the process ends.
+  int get_descriptor() const { return descriptor_; }
   bool is_paused() const;
   // Succeeds if the process has already ended.
   Status send_signal(int signal_number) const;
@@ -41,11 +47,17 @@ class Process {
 
  private:
   explicit Process(int id);
+  Process(int id, int descriptor);
 
   int id_;
   int descriptor_;
+  uint64_t start_time_ = 0;
   std::string identity_;
 };
+
+std::string read_boot_id();
+// The arguments of a process, from argv[0]. Empty if it has ended.
+std::vector<std::string> read_command_line(int process_id);
 
 // Runs `command` to its end and returns its standard output and standard error. A nonzero exit status is an error.
 Result<std::string> run_command(const std::vector<std::string>& command);

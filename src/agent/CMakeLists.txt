@@ -1,0 +1,3 @@
+pkg_check_modules(agent_libraries REQUIRED IMPORTED_TARGET libsystemd tomlplusplus)
+ecvol_add_library(agent ecvol_nbd ecvol_process PkgConfig::agent_libraries)
+ecvol_add_program(ecvol-agent ecvol_agent ecvol_command_line)

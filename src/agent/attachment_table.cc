@@ -1,0 +1,157 @@
+#include "agent/attachment_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "agent/sweep.h"
+
+namespace ecvol::agent {
+namespace {
+
+// The holder may have ended, and its worker may be detaching it.
+constexpr Duration kRefusalRetryDuration = 5s;
+constexpr Duration kMinRefusalRetryDelay = 10ms;
+constexpr Duration kMaxRefusalRetryDelay = 500ms;
+// After this time the worker of an ended process exits, and leaves its attachments to the listener's sweep.
+constexpr Duration kDetachTimeout = 10s;
+
+}  // namespace
+
+AttachmentTable::AttachmentTable(Controllers& controllers, const Process& process,
+                                 std::filesystem::path marker_directory)
+    : controllers_(controllers),
+      process_(get_process_identity(process)),
+      guest_(parse_guest_arguments(read_command_line(process.get_id()))),
+      marker_directory_(std::move(marker_directory)) {}
+
+bool AttachmentTable::claim_incoming_marker() const {
+  if (!may_be_incoming_) return false;
+  const std::filesystem::path claimed_path =
+      get_incoming_marker_path(marker_directory_, guest_.uuid, format_process_key(process_));
+  std::error_code error;
+  if (!std::filesystem::exists(claimed_path, error))
+    std::filesystem::rename(get_incoming_marker_path(marker_directory_, guest_.uuid), claimed_path, error);
+  return std::filesystem::exists(claimed_path, error);
+}
+
+void AttachmentTable::end_migration() {
+  if (std::exchange(may_be_incoming_, false))
+    unlink(get_incoming_marker_path(marker_directory_, guest_.uuid, format_process_key(process_)).c_str());
+}
+
+Task<Result<Attachment*>> AttachmentTable::acquire_attachment(std::string volume, bool is_read_only,
+                                                              TimePoint deadline) {
+  const nbd::AttachmentRequest request{.operation = nbd::AttachmentOperation::kAttach,
+                                       .volume = std::move(volume),
+                                       .process = process_,
+                                       .guest = guest_.uuid,
+                                       .is_incoming = claim_incoming_marker(),
+                                       .is_read_only = is_read_only};
+  Result<Attachment*> attachment = co_await try_attach(request, deadline);
+  if (!absl::IsPermissionDenied(attachment.status()) || is_read_only) co_return attachment;
+  const TimePoint retry_deadline = std::min(get_time() + kRefusalRetryDuration, deadline);
+  // The holder may be a process of this host whose worker was killed.
+  (co_await sweep_attachments(controllers_, retry_deadline)).IgnoreError();
+  for (Duration delay = kMinRefusalRetryDelay;
+       absl::IsPermissionDenied(attachment.status()) && get_time() + delay < retry_deadline && !has_process_ended_;
+       delay = std::min(2 * delay, kMaxRefusalRetryDelay)) {
+    co_await sleep_for(delay);
+    attachment = co_await try_attach(request, deadline);
+  }
+  co_return attachment;
+}
+
+Task<Result<Attachment*>> AttachmentTable::try_attach(nbd::AttachmentRequest request, TimePoint deadline) {
+  if (!co_await lock_operations(deadline))
+    co_return Status(ErrorCode::kDeadlineExceeded, "no active controller answers an earlier operation of this process");
+  const Result<std::vector<nbd::AttachmentEntry>> entries = co_await controllers_.run_operation(
+      {.deadline = deadline, .is_cancelled = [this] { return has_process_ended_; }}, request);
+  // A guest's entry may be older than this worker, and then it must stay.
+  if (absl::IsDeadlineExceeded(entries.status()) && guest_.uuid.empty() && !request.is_read_only) {
+    undo_attach(std::move(request));
+    co_return entries.status();
+  }
+  unlock_operations();
+  if (!entries.ok()) co_return entries.status();
+  Attachment& attachment = add_entry(entries->front());
+  attachment.use.add_handle();
+  co_return &attachment;
+}
+
+Attachment& AttachmentTable::add_entry(const nbd::AttachmentEntry& entry) {
+  const std::string key = entry.volume.substr(entry.volume.find('@') + 1) + "+" + entry.id;
+  if (const auto existing = attachments_.find(key); existing != attachments_.end()) return existing->second;
+  const bool is_stored = entry.id != nbd::kReadOnlyAttachmentId;
+  if (is_stored) spdlog::info("{}: attached as {}", entry.volume, entry.id);
+  Attachment attachment{.entry = entry,
+                        .volume = std::make_shared<ForwardedVolume>(controllers_, entry.volume, entry.id),
+                        .use = AttachmentUse(is_stored && !guest_.uuid.empty())};
+  return attachments_.emplace(key, std::move(attachment)).first->second;
+}
+
+// The caller has locked the operations. Only a repetition tells which id an unanswered `attach` has stored.
+DetachedTask AttachmentTable::undo_attach(nbd::AttachmentRequest request) {
+  const Result<std::vector<nbd::AttachmentEntry>> entries =
+      co_await controllers_.run_operation({.is_cancelled = [this] { return has_process_ended_; }}, std::move(request));
+  if (entries.ok()) add_entry(entries->front());
+  unlock_operations();
+  detach_unneeded();
+}
+
+void AttachmentTable::release_attachment(Attachment& attachment) {
+  attachment.use.remove_handle();
+  changed_.notify_all();
+  if (!attachment.use.is_needed(has_process_ended_)) detach_unneeded();
+}
+
+void AttachmentTable::handle_process_exit() {
+  has_process_ended_ = true;
+  end_migration();
+  detach_unneeded();
+}
+
+DetachedTask AttachmentTable::detach_unneeded() {
+  co_await lock_operations(kNoDeadline);
+  const auto is_unneeded = [this](const auto& item) { return !item.second.use.is_needed(has_process_ended_); };
+  for (auto item = attachments_.end(); (item = std::ranges::find_if(attachments_, is_unneeded)) != attachments_.end();) {
+    const nbd::AttachmentEntry entry = std::move(item->second.entry);
+    attachments_.erase(item);
+    if (entry.id == nbd::kReadOnlyAttachmentId) continue;
+    const nbd::AttachmentRequest request{
+        .operation = nbd::AttachmentOperation::kDetach, .volume = entry.volume, .id = entry.id};
+    Status status;
+    // Each search reads the configuration again.
+    do {
+      if (!status.ok()) co_await sleep_for(kMaxRefusalRetryDelay);
+      status = (co_await controllers_.run_operation({.deadline = get_time() + kDetachTimeout}, request)).status();
+    } while (absl::IsDeadlineExceeded(status) || absl::IsUnauthenticated(status));
+    if (status.ok()) {
+      spdlog::info("{}: detached {}", entry.volume, entry.id);
+    } else {
+      spdlog::warn("{}: cannot detach {}: {}", entry.volume, entry.id, get_message(status));
+    }
+  }
+  unlock_operations();
+}
+
+Task<> AttachmentTable::wait_for_detachment() {
+  co_await changed_.wait_until([this] {
+    return std::ranges::none_of(attachments_, [](const auto& item) { return item.second.use.has_handle(); });
+  });
+  co_await changed_.wait_until([this] { return attachments_.empty() && !is_operation_running_; },
+                               get_time() + kDetachTimeout);
+}
+
+Task<bool> AttachmentTable::lock_operations(TimePoint deadline) {
+  if (!co_await changed_.wait_until([this] { return !is_operation_running_; }, deadline)) co_return false;
+  is_operation_running_ = true;
+  co_return true;
+}
+
+void AttachmentTable::unlock_operations() {
+  is_operation_running_ = false;
+  changed_.notify_all();
+}
+
+}  // namespace ecvol::agent

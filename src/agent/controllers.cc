@@ -1,0 +1,188 @@
+#include "agent/controllers.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/notifier.h"
+
+namespace ecvol::agent {
+namespace {
+
+// Linux repeats a SYN after 1 s and 3 s. A new attempt finds a server that has returned sooner than the second would.
+constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kHandshakeTimeout = 5s;
+// The delay between the attempts on one controller grows with the search's duration, within these limits.
+constexpr Duration kMinAttemptDelay = 20ms;
+constexpr Duration kMaxAttemptDelay = 500ms;
+constexpr Duration kCancellationPollInterval = 50ms;
+constexpr Duration kReloadInterval = 1s;
+
+struct Candidate {
+  HostPort address;
+  FileDescriptor socket;  // A duplicate of the current attempt's socket, through which the search ends that attempt.
+  Status error{ErrorCode::kUnavailable, "no answer"};
+};
+
+// Shared with the attempts, which can outlive the search.
+template <typename T>
+struct Search {
+  std::vector<Candidate> candidates;
+  std::optional<Result<T>> result;
+  bool is_finished = false;
+  Notifier changed;
+};
+
+template <typename T, typename Attempt>
+DetachedTask try_candidate(std::shared_ptr<Search<T>> search, Candidate& candidate, Attempt attempt,
+                           std::shared_ptr<const nbd::TlsCredentials> credentials) {
+  const TimePoint start_time = get_time();
+  while (!search->is_finished) {
+    Result<FileDescriptor> socket = co_await connect_to(candidate.address, get_time() + kConnectTimeout);
+    if (search->is_finished) break;
+    Result<T> result = socket.ok() ? Result<T>() : socket.status();
+    if (socket.ok()) {
+      candidate.socket = FileDescriptor(fcntl(socket->get(), F_DUPFD_CLOEXEC, 0));
+      result = co_await attempt(*std::move(socket), candidate.address, {credentials, candidate.address.host});
+      candidate.socket = {};
+    }
+    if (search->is_finished) break;
+    search->changed.notify_all();
+    if (result.ok() || absl::IsNotFound(result.status()) || absl::IsPermissionDenied(result.status())) {
+      search->result = std::move(result);
+      search->is_finished = true;
+      break;
+    }
+    candidate.error = result.status();
+    co_await sleep_for(std::clamp((get_time() - start_time) / 10, kMinAttemptDelay, kMaxAttemptDelay));
+  }
+}
+
+Status make_search_error(ErrorCode code, const std::vector<Candidate>& candidates) {
+  const auto append_error = [](std::string* text, const Candidate& candidate) {
+    *text += fmt::format("{}: {}", format_host_port(candidate.address), get_message(candidate.error));
+  };
+  return make_error(code, "no active controller answers ({})", absl::StrJoin(candidates, "; ", append_error));
+}
+
+Task<Result<ControllerConnection>> negotiate_export(FileDescriptor socket, HostPort address, NbdClientOptions options) {
+  Result<std::unique_ptr<NbdClient>> client = co_await NbdClient::negotiate(std::move(socket), std::move(options));
+  if (!client.ok()) co_return client.status();
+  co_return ControllerConnection{*std::move(client), format_host_port(address)};
+}
+
+// Runs a handshake that ends without a transmission phase.
+template <typename T>
+Task<Result<T>> run_handshake(FileDescriptor socket, nbd::ClientTls tls,
+                              std::function<Task<Result<T>>(nbd::ClientHandshake&)> exchange) {
+  nbd::Channel channel(std::move(socket));
+  ECVOL_CO_RETURN_IF_ERROR(channel.attach());
+  nbd::ClientHandshake handshake(channel, get_time() + kHandshakeTimeout);
+  ECVOL_CO_RETURN_IF_ERROR(co_await handshake.start(std::move(tls)));
+  Result<T> result = co_await exchange(handshake);
+  handshake.abort();
+  co_return result;
+}
+
+}  // namespace
+
+// A worker runs as long as its guest, so it reads changed addresses and renewed certificates again.
+std::vector<HostPort> Controllers::find_controllers(const std::string& /*volume*/) {
+  if (get_time() < load_time_ + kReloadInterval) return configuration_.controllers;
+  load_time_ = get_time();
+  Result<Configuration> loaded = load_configuration(source_);
+  if (std::exchange(load_status_, loaded.status()) != loaded.status() && !loaded.ok())
+    spdlog::warn("keeping the previous configuration: {}", get_message(loaded.status()));
+  if (loaded.ok()) {
+    loaded->host = configuration_.host;  // The existing attachments are stored under it.
+    configuration_ = *std::move(loaded);
+  }
+  return configuration_.controllers;
+}
+
+template <typename T>
+Task<Result<T>> Controllers::ask_controllers(SearchOptions search, Attempt<T> attempt) {
+  const auto state = std::make_shared<Search<T>>();
+  std::vector<Candidate>& candidates = state->candidates;
+  for (const HostPort& address : find_controllers(search.volume)) {
+    if (format_host_port(address) != search.excluded_address) candidates.push_back({.address = address});
+  }
+  for (Candidate& candidate : candidates) try_candidate(state, candidate, attempt, configuration_.tls_credentials);
+  const auto has_failed_tls = [](const Candidate& candidate) { return absl::IsUnauthenticated(candidate.error); };
+  while (!state->result) {
+    if (!candidates.empty() && std::ranges::all_of(candidates, has_failed_tls)) {
+      state->result = make_search_error(ErrorCode::kUnauthenticated, candidates);
+    } else if (get_time() >= search.deadline || (search.is_cancelled && search.is_cancelled())) {
+      state->result = make_search_error(ErrorCode::kDeadlineExceeded, candidates);
+    } else {
+      co_await state->changed.wait(state->changed.get_ticket(), get_time() + kCancellationPollInterval);
+    }
+  }
+  state->is_finished = true;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.socket) shutdown(candidate.socket.get(), SHUT_RDWR);
+  }
+  co_return *std::move(state->result);
+}
+
+Task<Result<ControllerConnection>> Controllers::connect_to_export(SearchOptions search, NbdClientOptions options) {
+  options.timeout = kHandshakeTimeout;
+  return ask_controllers<ControllerConnection>(
+      std::move(search), [options](FileDescriptor socket, HostPort address, nbd::ClientTls tls) mutable {
+        options.tls = std::move(tls);
+        return negotiate_export(std::move(socket), std::move(address), options);
+      });
+}
+
+Task<Result<nbd::NegotiatedExport>> Controllers::query_export(SearchOptions search, std::string export_name) {
+  const auto exchange = [name = std::move(export_name)](nbd::ClientHandshake& handshake) {
+    handshake.queue_export_option(nbd::kOptInfo, name);
+    return handshake.receive_export(nbd::kOptInfo);
+  };
+  return ask_controllers<nbd::NegotiatedExport>(
+      std::move(search), [exchange](FileDescriptor socket, const HostPort& /*address*/, nbd::ClientTls tls) {
+        return run_handshake<nbd::NegotiatedExport>(std::move(socket), std::move(tls), exchange);
+      });
+}
+
+Task<Result<std::vector<std::string>>> Controllers::exchange_option(SearchOptions search, uint32_t option,
+                                                                    std::string data, uint32_t reply_type) {
+  const auto exchange = [option, data = std::move(data), reply_type](nbd::ClientHandshake& handshake) {
+    handshake.queue_option(option, data);
+    return handshake.receive_replies(option, reply_type);
+  };
+  return ask_controllers<std::vector<std::string>>(
+      std::move(search), [exchange](FileDescriptor socket, const HostPort& /*address*/, nbd::ClientTls tls) {
+        return run_handshake<std::vector<std::string>>(std::move(socket), std::move(tls), exchange);
+      });
+}
+
+Task<Result<std::vector<std::string>>> Controllers::list_exports(SearchOptions search) {
+  Result<std::vector<std::string>> names =
+      co_await exchange_option(std::move(search), nbd::kOptList, "", nbd::kRepServer);
+  if (!names.ok()) co_return names;
+  for (std::string& name : *names) name = nbd::FieldReader(name).read_string();
+  co_return names;
+}
+
+Task<Result<std::vector<nbd::AttachmentEntry>>> Controllers::run_operation(SearchOptions search,
+                                                                           nbd::AttachmentRequest request) {
+  request.host = configuration_.host;
+  search.volume = request.volume;
+  const Result<std::vector<std::string>> replies = co_await exchange_option(
+      std::move(search), nbd::kOptAttachment, nbd::encode_attachment_request(request), nbd::kRepAttachment);
+  if (!replies.ok()) co_return replies.status();
+  std::vector<nbd::AttachmentEntry> entries;
+  for (const std::string& reply : *replies) {
+    Result<nbd::AttachmentEntry> entry = nbd::decode_attachment_entry(reply);
+    if (!entry.ok()) co_return entry.status();
+    entries.push_back(*std::move(entry));
+  }
+  if (request.operation == nbd::AttachmentOperation::kAttach && entries.size() != 1)
+    co_return make_error(ErrorCode::kInternal, "the controller answered `attach` with {} entries", entries.size());
+  co_return entries;
+}
+
+}  // namespace ecvol::agent

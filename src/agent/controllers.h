@@ -1,0 +1,56 @@
+// Finds the active controller of a volume, by asking all of its controllers at once.
+#pragma once
+
+#include <functional>
+
+#include "agent/configuration.h"
+#include "nbd/client.h"
+
+namespace ecvol::agent {
+
+struct SearchOptions {
+  std::string volume;  // NAME[@IDENTITY]. Empty for an operation on the whole set.
+  TimePoint deadline = kNoDeadline;
+  std::function<bool()> is_cancelled;  // Optional, and polled.
+  std::string excluded_address;
+};
+
+struct ControllerConnection {
+  std::unique_ptr<NbdClient> client;
+  std::string address;
+};
+
+// Each call tries the controllers until one answers. Errors:
+//   kNotFound, kPermissionDenied  the answer of a controller
+//   kUnauthenticated              TLS failed with every controller
+//   kDeadlineExceeded             no answer before the deadline or the cancellation; the outcome is unknown
+class Controllers {
+ public:
+  Controllers(ConfigurationSource source, Configuration configuration)
+      : source_(std::move(source)), configuration_(std::move(configuration)) {}
+
+  const Configuration& get_configuration() const { return configuration_; }
+
+  Task<Result<ControllerConnection>> connect_to_export(SearchOptions search, NbdClientOptions options);
+  Task<Result<nbd::NegotiatedExport>> query_export(SearchOptions search, std::string export_name);
+  Task<Result<std::vector<std::string>>> list_exports(SearchOptions search);
+  // Sets the request's host.
+  Task<Result<std::vector<nbd::AttachmentEntry>>> run_operation(SearchOptions search, nbd::AttachmentRequest request);
+
+ private:
+  template <typename T>
+  using Attempt = std::function<Task<Result<T>>(FileDescriptor socket, HostPort address, nbd::ClientTls tls)>;
+
+  std::vector<HostPort> find_controllers(const std::string& volume);
+  template <typename T>
+  Task<Result<T>> ask_controllers(SearchOptions search, Attempt<T> attempt);
+  Task<Result<std::vector<std::string>>> exchange_option(SearchOptions search, uint32_t option, std::string data,
+                                                         uint32_t reply_type);
+
+  const ConfigurationSource source_;
+  Configuration configuration_;
+  TimePoint load_time_ = get_time();
+  Status load_status_;
+};
+
+}  // namespace ecvol::agent

@@ -1,0 +1,239 @@
+#include "agent/forwarded_volume.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace ecvol::agent {
+namespace {
+
+// Without a reply for this long, the other controllers are tried. They refuse unless one has become active.
+constexpr Duration kStallTimeout = 500ms;
+// Both ends send a keepalive after each second of silence, so a server that sends no packet for this long is gone.
+// TCP_USER_TIMEOUT would also end the connection of a throttled volume, whose window stays closed.
+constexpr Duration kSilenceTimeout = 3s;
+constexpr Duration kMinReconnectDelay = 5ms;
+constexpr Duration kMaxReconnectDelay = 500ms;
+// A search ends after this time, so that the next one uses the current configuration.
+constexpr Duration kMaxSearchDuration = 10s;
+// The rest of the protocol's limit is left for the answers to probes.
+constexpr uint64_t kMaxWindowBytes = nbd::kMaxBytesBeforeProbeAnswer - 64 * kKiB;
+
+bool check_closed(LocalClient& client) {
+  client.is_closed = client.is_closed || client.poll_closed();
+  return client.is_closed;
+}
+
+}  // namespace
+
+void ForwardedVolume::Request::await_suspend(std::coroutine_handle<> continuation) {
+  continuation_ = continuation;
+  volume_.record_activity();
+  position_ = volume_.waiting_.insert(volume_.waiting_.end(), this);
+  volume_.send_requests();
+}
+
+void ForwardedVolume::Request::complete(Status status) {
+  --volume_.submitted_count_;
+  if (absl::IsUnavailable(status)) return volume_.changed_.notify_all();
+  volume_.finish_request(*this, std::move(status));
+}
+
+// Precedes every addition of a request or a handshake.
+void ForwardedVolume::record_activity() {
+  if (is_idle()) progress_time_ = get_time();
+  if (!std::exchange(is_maintained_, true)) maintain_connection();
+}
+
+Task<Result<nbd::NegotiatedExport>> ForwardedVolume::renew_connection(TimePoint deadline) {
+  record_activity();
+  const uint64_t generation = ++required_generation_;
+  ++handshake_waiter_count_;
+  changed_.notify_all();
+  const bool has_answer = co_await changed_.wait_until(
+      [&] { return std::max(connection_generation_, refused_generation_) >= generation; }, deadline);
+  --handshake_waiter_count_;
+  if (connection_generation_ >= generation) co_return export_;
+  if (has_answer && !error_.ok()) co_return error_;
+  co_return make_error(ErrorCode::kDeadlineExceeded, "no active controller answers for volume '{}'", volume_);
+}
+
+uint64_t ForwardedVolume::count_window_bytes(const Request& request) const {
+  if (sent_write_count_ == 0) return 0;
+  return sizeof(nbd::RequestHeader) + (request.command == NbdCommand::kWrite ? request.length : 0);
+}
+
+bool ForwardedVolume::can_send(const Request& request) const {
+  if (window_bytes_ + count_window_bytes(request) > kMaxWindowBytes) return false;
+  return clients_.size() == 1 || std::ranges::none_of(sent_, [&](const Request* other) {
+           return &other->client_ != &request.client_ && other->is_write() &&
+                  other->offset < request.offset + request.length && request.offset < other->offset + other->length;
+         });
+}
+
+void ForwardedVolume::send_requests() {
+  while (!waiting_.empty()) {
+    if (connection_.client == nullptr || !connection_.client->is_connected() || is_outdated())
+      return changed_.notify_all();
+    Request& request = *waiting_.front();
+    // The process may have repeated this write on another connection, which was read first.
+    if (request.is_write() && clients_.size() > 1) check_closed(request.client_);
+    if (request.client_.is_closed) {
+      waiting_.pop_front();
+      request.result_ = {ErrorCode::kAborted, "the client has closed its connection"};
+      Executor::get_current().post(request.continuation_);
+      continue;
+    }
+    if (!can_send(request)) return;
+    window_bytes_ += request.window_bytes_ = count_window_bytes(request);
+    sent_write_count_ += request.is_write() ? 1 : 0;
+    ++submitted_count_;
+    sent_.splice(sent_.end(), waiting_, request.position_);
+    connection_.client->submit(request);
+  }
+}
+
+void ForwardedVolume::finish_request(Request& request, Status status) {
+  sent_.erase(request.position_);
+  window_bytes_ -= request.window_bytes_;
+  sent_write_count_ -= request.is_write() ? 1 : 0;
+  progress_time_ = get_time();
+  reconnect_delay_ = {};
+  if (is_outdated() || connection_.client == nullptr) changed_.notify_all();
+  send_requests();
+  request.result_ = std::move(status);
+  request.continuation_.resume();
+}
+
+void ForwardedVolume::fail_waiting_requests(const Status& error) {
+  for (Request* const request : std::exchange(waiting_, {})) {
+    request->result_ = error;
+    Executor::get_current().post(request->continuation_);
+  }
+}
+
+// F2. Returns false if the connection must be reset, because it has a write of a closed client.
+bool ForwardedVolume::confirm_clients() {
+  for (LocalClient* const client : clients_) check_closed(*client);
+  return std::ranges::none_of(sent_, [](const Request* request) { return request->is_write() && request->client_.is_closed; });
+}
+
+bool ForwardedVolume::is_stalled() const {
+  return !is_idle() && get_time() >= std::max(progress_time_, connect_time_) + kStallTimeout;
+}
+
+TimePoint ForwardedVolume::get_request_deadline() const {
+  return progress_time_ + controllers_.get_configuration().request_timeout;
+}
+
+DetachedTask ForwardedVolume::maintain_connection() {
+  const std::shared_ptr<ForwardedVolume> self = shared_from_this();
+  co_await yield_execution();
+  while (!is_idle()) {
+    if (connection_.client == nullptr) {
+      co_await connect_to_controller();
+    } else if (const std::optional<std::string_view> reason = find_close_reason()) {
+      co_await close_connection(*reason);
+    } else if (is_stalled()) {
+      co_await try_other_controllers();
+    } else {
+      co_await changed_.wait(changed_.get_ticket(), std::max(progress_time_, connect_time_) + kStallTimeout);
+    }
+  }
+  is_maintained_ = false;
+}
+
+// The reason is empty for a replacement that is no fault.
+std::optional<std::string_view> ForwardedVolume::find_close_reason() {
+  if (!connection_.client->is_connected()) return "the connection was lost";
+  if (is_outdated() && (sent_.empty() || is_stalled())) return "";
+  if (!is_stalled()) return std::nullopt;
+  if (get_time() >= get_request_deadline()) return "the request timeout has expired";
+  const auto has_closed_client = [](const Request* request) { return request->client_.is_closed; };
+  if (!confirm_clients() || std::ranges::any_of(sent_, has_closed_client)) return "a client has closed its connection";
+  const uint32_t segment_count = connection_.client->query_received_segment_count();
+  if (std::exchange(segment_count_, segment_count) != segment_count) segment_time_ = get_time();
+  if (get_time() >= std::max(segment_time_, connect_time_) + kSilenceTimeout) return "the server sends no packets";
+  return std::nullopt;
+}
+
+Task<> ForwardedVolume::close_connection(std::string_view reason) {
+  if (!reason.empty()) {
+    spdlog::info("{}: leaving the controller {} with {} unanswered requests: {}", volume_, connection_.address,
+                 sent_.size(), reason);
+  }
+  connection_.client.reset();
+  co_await changed_.wait_until([this] { return submitted_count_ == 0; });
+  waiting_.splice(waiting_.begin(), sent_);
+  sent_write_count_ = window_bytes_ = 0;
+}
+
+Task<Result<ControllerConnection>> ForwardedVolume::search_controller(SearchOptions search) {
+  search.volume = volume_;
+  search.deadline = std::min(get_request_deadline(), get_time() + kMaxSearchDuration);
+  return controllers_.connect_to_export(std::move(search), {.export_name = volume_ + "+" + attachment_id_,
+                                                            .uses_block_status = true,
+                                                            .confirm_probe = [this] { return confirm_clients(); }});
+}
+
+Task<> ForwardedVolume::connect_to_controller() {
+  const Duration delay = std::exchange(reconnect_delay_, std::clamp(2 * reconnect_delay_, kMinReconnectDelay, kMaxReconnectDelay));
+  if (delay > 0s) co_await sleep_for(delay);
+  const uint64_t generation = required_generation_;
+  const auto is_abandoned = [this] {
+    confirm_clients();
+    return handshake_waiter_count_ == 0 &&
+           std::ranges::all_of(waiting_, [](const Request* request) { return request->client_.is_closed; });
+  };
+  Result<ControllerConnection> connection = co_await search_controller({.is_cancelled = is_abandoned});
+  if (connection.ok()) co_return use_connection(*std::move(connection), generation);
+  if (is_abandoned()) co_return fail_waiting_requests({ErrorCode::kAborted, "the client has closed its connection"});
+  if (std::exchange(error_, connection.status()) != connection.status())
+    spdlog::warn("{}: {}", volume_, get_message(error_));
+  if (!absl::IsDeadlineExceeded(error_)) {
+    refused_generation_ = generation;
+    changed_.notify_all();
+  }
+  if (absl::IsPermissionDenied(error_) || absl::IsNotFound(error_)) {
+    fail_waiting_requests(error_);
+    progress_time_ = get_time();
+  } else if (get_time() >= get_request_deadline()) {
+    spdlog::error("{}: failing {} requests after {} s without an answer", volume_, waiting_.size(),
+                  to_seconds(controllers_.get_configuration().request_timeout));
+    fail_waiting_requests({ErrorCode::kUnavailable, "the request timeout has expired"});
+    progress_time_ = get_time();
+  }
+}
+
+Task<> ForwardedVolume::try_other_controllers() {
+  const uint64_t generation = required_generation_;
+  const auto has_stall_ended = [this] { return !is_stalled() || find_close_reason(); };
+  Result<ControllerConnection> connection =
+      co_await search_controller({.is_cancelled = has_stall_ended, .excluded_address = connection_.address});
+  if (connection.ok()) {
+    co_await close_connection("another controller is active");
+    use_connection(*std::move(connection), generation);
+  } else if (absl::IsPermissionDenied(connection.status()) || absl::IsNotFound(connection.status())) {
+    // The refusal counts only if a search among all controllers ends with it too.
+    co_await close_connection("another controller refuses the attachment");
+  } else if (!absl::IsDeadlineExceeded(connection.status())) {
+    co_await changed_.wait(changed_.get_ticket(), get_time() + kStallTimeout);
+  }
+}
+
+void ForwardedVolume::use_connection(ControllerConnection connection, uint64_t generation) {
+  ECVOL_CHECK(sent_.empty() && submitted_count_ == 0, sent_.size(), submitted_count_);
+  if (connection.address != connection_.address || !error_.ok())
+    spdlog::info("{}: connected to the controller {}", volume_, connection.address);
+  connection_ = std::move(connection);
+  connection_.client->enable_frequent_keepalives();
+  export_ = connection_.client->get_export();
+  if (std::exchange(connection_generation_, generation) < generation) reconnect_delay_ = {};
+  connect_time_ = get_time();
+  error_ = {};
+  changed_.notify_all();
+  confirm_clients();
+  send_requests();
+}
+
+}  // namespace ecvol::agent

@@ -1,0 +1,113 @@
+// Forwards the requests of a process's connections to one volume, over one connection to its active controller.
+//
+// Invariants:
+//   F1  A request is sent on a new connection only after it has ended on the previous one. The controller's handshake
+//       waits for the requests of that connection, so the original never takes effect after the repetition.
+//   F2  A handshake and an answer to a probe tell the controller that the authors of this connection's writes are
+//       connected. No write of a client that had closed before either is sent after it, or is unanswered at it.
+//   F3  The controller sees one connection, so it cannot order the local ones. A request is not sent while another
+//       client has an overlapping, unanswered write.
+#pragma once
+
+#include <list>
+
+#include "agent/controllers.h"
+#include "base/notifier.h"
+
+namespace ecvol::agent {
+
+// A connection of the client process.
+struct LocalClient {
+  std::function<bool()> poll_closed;
+  bool is_closed = false;  // poll_closed() has returned true.
+};
+
+// Belongs to one EventLoop. It connects only while a request or a handshake waits.
+class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
+ public:
+  // The caller sets the fields of NbdRequest, and awaits it. The result is the controller's answer, kUnavailable after
+  // the request timeout, kPermissionDenied if the attachment is revoked, or kAborted if the client has closed.
+  class Request final : public NbdRequest {
+   public:
+    Request(ForwardedVolume& volume, LocalClient& client) : volume_(volume), client_(client) {}
+    bool await_ready() const { return false; }
+    void await_suspend(std::coroutine_handle<> continuation);
+    Status await_resume() { return std::move(result_); }
+
+   private:
+    friend class ForwardedVolume;
+    void complete(Status status) override;
+    void record_progress() override { volume_.progress_time_ = get_time(); }
+    bool is_write() const { return command == NbdCommand::kWrite || command == NbdCommand::kWriteZeroes; }
+
+    ForwardedVolume& volume_;
+    LocalClient& client_;
+    std::list<Request*>::iterator position_;  // In `waiting_` or `sent_`.
+    uint64_t window_bytes_ = 0;
+    std::coroutine_handle<> continuation_;
+    Status result_;
+  };
+
+  // `volume` is NAME@IDENTITY.
+  ForwardedVolume(Controllers& controllers, std::string volume, std::string attachment_id)
+      : controllers_(controllers), volume_(std::move(volume)), attachment_id_(std::move(attachment_id)) {}
+
+  // Replaces the connection, which gives the volume's current size, and ends the requests of closed clients.
+  Task<Result<nbd::NegotiatedExport>> renew_connection(TimePoint deadline);
+  // A client is removed after its last request.
+  void add_client(LocalClient& client) { clients_.push_back(&client); }
+  void remove_client(LocalClient& client) { std::erase(clients_, &client); }
+
+ private:
+  using RequestList = std::list<Request*>;
+
+  bool is_idle() const { return waiting_.empty() && sent_.empty() && handshake_waiter_count_ == 0; }
+  bool is_outdated() const { return connection_generation_ < required_generation_; }
+  bool is_stalled() const;
+  TimePoint get_request_deadline() const;
+  void record_activity();
+  uint64_t count_window_bytes(const Request& request) const;
+  bool can_send(const Request& request) const;
+  void send_requests();
+  void finish_request(Request& request, Status status);
+  void fail_waiting_requests(const Status& error);
+  bool confirm_clients();
+
+  DetachedTask maintain_connection();
+  std::optional<std::string_view> find_close_reason();
+  Task<> close_connection(std::string_view reason);
+  Task<Result<ControllerConnection>> search_controller(SearchOptions search);
+  Task<> connect_to_controller();
+  Task<> try_other_controllers();
+  void use_connection(ControllerConnection connection, uint64_t generation);
+
+  Controllers& controllers_;
+  const std::string volume_;
+  const std::string attachment_id_;
+  std::vector<LocalClient*> clients_;
+
+  RequestList waiting_;         // In the order of arrival.
+  RequestList sent_;            // Unanswered, and older than the waiting ones.
+  size_t submitted_count_ = 0;  // Of `sent_`: those that the NbdClient has not completed.
+  size_t sent_write_count_ = 0;
+  uint64_t window_bytes_ = 0;  // Of the requests in `sent_` that were sent behind an unanswered write.
+
+  ControllerConnection connection_;
+  // A local handshake needs a connection whose search began after it.
+  uint64_t required_generation_ = 0;
+  uint64_t connection_generation_ = 0;
+  uint64_t refused_generation_ = 0;
+  size_t handshake_waiter_count_ = 0;
+  nbd::NegotiatedExport export_;
+  Status error_;  // Of the last search, unless it succeeded.
+
+  bool is_maintained_ = false;
+  TimePoint progress_time_;  // Of the last reply, or the end of the idle state.
+  TimePoint connect_time_;
+  Duration reconnect_delay_{};  // Grows with each connection that ends without a reply.
+  uint32_t segment_count_ = 0;
+  TimePoint segment_time_;  // When `segment_count_` was seen to change.
+  Notifier changed_;
+};
+
+}  // namespace ecvol::agent

@@ -1,0 +1,118 @@
+#include "agent/local_exports.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "nbd/export_name.h"
+
+namespace ecvol::agent {
+namespace {
+
+// The handle of NBD_OPT_INFO has no attachment, and gets no requests.
+class LocalExport final : public NbdExport {
+ public:
+  LocalExport(AttachmentTable& table, Attachment* attachment, nbd::NegotiatedExport description)
+      : table_(table), attachment_(attachment), description_(std::move(description)) {}
+  ~LocalExport() override {
+    if (attachment_ != nullptr) table_.release_attachment(*attachment_);
+  }
+
+  uint64_t get_size() const override { return description_.size; }
+  Executor& get_executor() const override { return Executor::get_current(); }
+  NbdExportProperties get_properties() const override {
+    return {.is_read_only = (description_.flags & nbd::kFlagReadOnly) != 0,
+            .supports_fast_zero = (description_.flags & nbd::kFlagSendFastZero) != 0};
+  }
+
+  std::shared_ptr<RequestOrder> handle_open(PeerTransport& transport) override {
+    client_.poll_closed = [&transport] { return transport.poll_peer_closed(); };
+    attachment_->volume->add_client(client_);
+    return nullptr;
+  }
+  void handle_close(NbdCloseCause cause) override {
+    attachment_->volume->remove_client(client_);
+    attachment_->use.record_close(cause == NbdCloseCause::kDisconnectCommand);
+  }
+
+  Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
+    return forward_request(NbdCommand::kRead, offset, buffer.size(), nbd::make_iovec(buffer));
+  }
+  Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override {
+    table_.end_migration();
+    return forward_request(NbdCommand::kWrite, offset, data.size(), nbd::make_iovec(data), force_unit_access);
+  }
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) override {
+    table_.end_migration();
+    return forward_request(NbdCommand::kWriteZeroes, offset, length, {}, force_unit_access);
+  }
+  Task<Status> flush_writes() override { return forward_request(NbdCommand::kFlush, 0, 0); }
+
+  Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override {
+    std::vector<nbd::BlockDescriptor> descriptors;
+    ECVOL_CO_RETURN_IF_ERROR(co_await forward_request(NbdCommand::kBlockStatus, offset, length, {}, false, &descriptors));
+    std::vector<NbdExtent> extents;
+    extents.reserve(descriptors.size());
+    for (const nbd::BlockDescriptor& descriptor : descriptors)
+      extents.push_back({.length = descriptor.length, .is_allocated = descriptor.state != (nbd::kStateHole | nbd::kStateZero)});
+    co_return extents;
+  }
+
+ private:
+  Task<Status> forward_request(NbdCommand command, uint64_t offset, uint32_t length, iovec buffer = {},
+                               bool force_unit_access = false, std::vector<nbd::BlockDescriptor>* descriptors = nullptr) {
+    ForwardedVolume::Request request(*attachment_->volume, client_);
+    request.command = command;
+    request.offset = offset;
+    request.length = length;
+    request.force_unit_access = force_unit_access;
+    request.descriptors = descriptors;
+    if (buffer.iov_len > 0) request.buffers = {&buffer, 1};
+    co_return co_await request;
+  }
+
+  AttachmentTable& table_;
+  Attachment* const attachment_;
+  const nbd::NegotiatedExport description_;
+  LocalClient client_;
+};
+
+}  // namespace
+
+Task<Result<std::shared_ptr<NbdExport>>> LocalExportProvider::open_export(NbdOpenRequest request) {
+  const TimePoint deadline = get_time() + kOpenTimeout;
+  const Result<ExportName> name = parse_export_name(request.name);
+  if (!name.ok()) co_return name.status();
+  const bool is_read_only = name->attachment_id == nbd::kReadOnlyAttachmentId;
+  const std::string volume = format_export_name({.name = name->name, .identity = name->identity});
+  if (!is_read_only && !name->attachment_id.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the agent takes no label; open '{0}', or '{0}+{1}' to read",
+                         volume, nbd::kReadOnlyAttachmentId);
+  }
+  if (request.is_query) {
+    Result<nbd::NegotiatedExport> description =
+        co_await controllers_.query_export({.volume = volume, .deadline = deadline}, request.name);
+    if (!description.ok()) co_return description.status();
+    co_return std::make_shared<LocalExport>(attachments_, nullptr, *std::move(description));
+  }
+  const Result<Attachment*> attachment = co_await attachments_.acquire_attachment(volume, is_read_only, deadline);
+  if (!attachment.ok()) co_return attachment.status();
+  Result<nbd::NegotiatedExport> description = co_await (*attachment)->volume->renew_connection(deadline);
+  if (description.ok()) co_return std::make_shared<LocalExport>(attachments_, *attachment, *std::move(description));
+  attachments_.release_attachment(**attachment);
+  co_return description.status();
+}
+
+Task<Result<std::vector<std::string>>> LocalExportProvider::list_exports(NbdClientInfo /*client*/) {
+  return controllers_.list_exports({.deadline = get_time() + kOpenTimeout});
+}
+
+// Some clients, such as libnbd's, do not print the message of a refusal.
+void LocalExportProvider::report_refusal(const NbdClientInfo& /*client*/, const Status& reason) {
+  std::string message = get_message(reason);
+  std::ranges::replace_if(message, absl::ascii_iscntrl, '?');
+  spdlog::warn("refused: {}", message);
+}
+
+}  // namespace ecvol::agent

@@ -1,0 +1,26 @@
+// The NBD exports that a worker serves to its client process.
+#pragma once
+
+#include "agent/attachment_table.h"
+#include "nbd/export.h"
+
+namespace ecvol::agent {
+
+// An open fails if no controller answers for this long. libvirt gives QEMU 30 s to start.
+inline constexpr Duration kOpenTimeout = 20s;
+
+class LocalExportProvider final : public NbdExportProvider {
+ public:
+  LocalExportProvider(Controllers& controllers, AttachmentTable& attachments)
+      : controllers_(controllers), attachments_(attachments) {}
+
+  Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override;
+  Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) override;
+  void report_refusal(const NbdClientInfo& client, const Status& reason) override;
+
+ private:
+  Controllers& controllers_;
+  AttachmentTable& attachments_;
+};
+
+}  // namespace ecvol::agent

@@ -1,0 +1,34 @@
+#include "agent/sweep.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "agent/client_process.h"
+
+namespace ecvol::agent {
+
+Task<Status> sweep_attachments(Controllers& controllers, TimePoint deadline) {
+  const Result<std::vector<nbd::AttachmentEntry>> entries =
+      co_await controllers.run_operation({.deadline = deadline}, {.operation = nbd::AttachmentOperation::kList});
+  if (!entries.ok()) co_return entries.status();
+  const std::string boot_id = read_boot_id();
+  if (boot_id.empty()) co_return Status(ErrorCode::kUnavailable, "cannot read the boot id");
+  std::optional<std::vector<WorkerProcess>> workers;
+  for (const nbd::AttachmentEntry& entry : *entries) {
+    const std::string key = format_process_key(entry.process);
+    if (entry.process.boot_id == boot_id) {
+      if (!absl::IsNotFound(open_client_process(key).status())) continue;
+      // A connection can outlive its process, as that of the kernel's NBD client does.
+      if (!workers) workers = list_workers();
+      if (std::ranges::count(*workers, key, &WorkerProcess::client_key) > 0) continue;
+    }
+    const nbd::AttachmentRequest request{
+        .operation = nbd::AttachmentOperation::kDetach, .volume = entry.volume, .id = entry.id};
+    ECVOL_CO_RETURN_IF_ERROR((co_await controllers.run_operation({.deadline = deadline}, request)).status());
+    spdlog::info("{}: detached {}, because process {} has ended", entry.volume, entry.id, entry.process.pid);
+  }
+  co_return Status();
+}
+
+}  // namespace ecvol::agent

@@ -1,0 +1,11 @@
+// Removes the attachments that no worker will remove, such as those from before a reboot.
+#pragma once
+
+#include "agent/controllers.h"
+
+namespace ecvol::agent {
+
+// Detaches this host's entries that have neither a process nor a worker.
+Task<Status> sweep_attachments(Controllers& controllers, TimePoint deadline);
+
+}  // namespace ecvol::agent
