@@ -8,16 +8,16 @@
 namespace ecvol::simulator {
 namespace {
 
-constexpr uint64_t kStaleBlock = 21;
+constexpr uint64_t kOutdatedBlock = 21;
 
 class SelfCheckingTest : public testing::TestWithParam<SelfCheckingLayout> {};
 INSTANTIATE_TEST_SUITE_P(Layouts, SelfCheckingTest, testing::ValuesIn(kSelfCheckingLayouts));
 
 // Returns the member that has lost the write.
 uint32_t lose_write(TestSet& set, VolumeModel& volume) {
-  const Home home = set.find_home(volume, kStaleBlock);
+  const Home home = set.find_home(volume, kOutdatedBlock);
   set.get_disk(home.member_index).set_next_write_fault(home.disk_block, {WriteFault::Kind::kLost});
-  set.require_ok(set.write_blocks(volume, kStaleBlock));
+  set.require_ok(set.write_blocks(volume, kOutdatedBlock));
   set.wait_until_destaged();
   return home.member_index;
 }
@@ -34,7 +34,7 @@ TEST_P(SelfCheckingTest, ReadRepairsALostWrite) {
   set.get_tenant().set_self_checking_layout(GetParam());
   VolumeModel& volume = set.create_full_volume();
   const uint32_t member_index = lose_write(set, volume);
-  EXPECT_TRUE(set.read_blocks(volume, kStaleBlock).ok());
+  EXPECT_TRUE(set.read_blocks(volume, kOutdatedBlock).ok());
   expect_repair(set, member_index);
 }
 

@@ -6,7 +6,7 @@
 namespace ecvol::simulator {
 namespace {
 
-void cut_power(TestSet& set) {
+void power_cycle_set(TestSet& set) {
   set.crash_controller();
   set.set_delay_function(nullptr);
   for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
@@ -43,7 +43,7 @@ TEST(UnscannedMemberTest, CopiesOverwriteNoOriginalFragment) {
     std::erase_if(fragments,
                   [&](const StoredFragment& fragment) { return fragment.header.term != set.get_status().term; });
     ASSERT_EQ(fragments.size(), 4);
-    cut_power(set);
+    power_cycle_set(set);
 
     // The first holder returns during the scan, and no checkpoint adopts the copies.
     SimulatedDisk& late_disk = set.get_disk(fragments[0].member);
@@ -69,7 +69,7 @@ TEST(UnscannedMemberTest, CopiesOverwriteNoOriginalFragment) {
     ASSERT_TRUE(set.get_scheduler().run_until([&] { return is_copying; }, 1s));
     set.run_for(90ms);
     set.get_cluster().remove_last_observer();
-    cut_power(set);
+    power_cycle_set(set);
 
     for (const size_t index : {1, 2}) set.get_disk(fragments[index].member).power_off();
     set.get_disk(fragments[3].member).get_media().flip_bits(fragments[3].header_block + 1);

@@ -7,7 +7,6 @@
 namespace ecvol::campaign {
 namespace {
 
-constexpr Duration kActivationTimeout = 30s;
 constexpr Duration kWarmUpDuration = 1s;
 // The load goes on for this long after the drive has executed the writes that it held.
 constexpr Duration kFinalDuration = 2s;

@@ -12,7 +12,6 @@ namespace {
 
 using history::Timestamp;
 
-constexpr Duration kActivationTimeout = 30s;
 constexpr uint64_t kMemorySlack = 32 * kMiB;
 
 class LongRebuild {

@@ -7,7 +7,6 @@ namespace ecvol::campaign {
 namespace {
 
 constexpr Duration kHealthTimeout = 120s;
-constexpr Duration kActivationTimeout = 30s;
 // The time for which a state must last before it is believed or acted on.
 constexpr Duration kHealthyDuration = 200ms;
 constexpr Duration kRepairInterval = 1500ms;

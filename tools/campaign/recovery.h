@@ -5,6 +5,9 @@
 
 namespace ecvol::campaign {
 
+// Until a controller has taken the set over.
+inline constexpr Duration kActivationTimeout = 30s;
+
 // `disk replace` with a blank disk. A refusal is logged and is not an error.
 Status replace_member(Testbed& testbed, const ActiveController& controller, size_t member_index);
 

@@ -5,9 +5,9 @@
 namespace ecvol {
 namespace {
 
-constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kSetStatusTimeout = 2s;
 constexpr Duration kOperationTimeout = 15s;
-constexpr Duration kPollInterval = 5ms;
+constexpr Duration kSetPollInterval = 5ms;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ Result<ActiveController> find_active_controller(const LocalCluster& cluster) {
       reasons += fmt::format("; {} is not running", node.name);
       continue;
     }
-    const Result<SetStatus> status = AdminClient(node.socket_path, kStatusTimeout).get_status();
+    const Result<SetStatus> status = AdminClient(node.socket_path, kSetStatusTimeout).get_status();
     if (!status.ok() || !status->is_active || status->state == SetState::kRecovering) {
       reasons += fmt::format("; {}: {}", node.name, status.ok() ? status->reason : get_message(status.status()));
     } else if (!active_controller || status->term > active_controller->status.term) {
@@ -44,7 +44,7 @@ Result<SetStatus> wait_for_status(const LocalCluster& cluster, const ClusterNode
                         status.ok() ? format_json(*status) : get_message(status.status()));
     }
     ECVOL_RETURN_IF_ERROR(wait.check_cancellation());
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kSetPollInterval);
   }
 }
 

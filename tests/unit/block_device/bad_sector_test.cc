@@ -15,7 +15,7 @@ namespace {
 using enum ErrorCode;
 using testing::ElementsAre;
 
-constexpr uint64_t kDeviceSize = 16 * kMiB;
+constexpr uint64_t kFaultyDeviceSize = 16 * kMiB;
 
 class BadSectorTest : public testing::Test {
  protected:
@@ -24,15 +24,15 @@ class BadSectorTest : public testing::Test {
     std::ofstream map(directory_.get_path("map"));
     map << "0 +\n";
     if (bad_offset != 0) map << "0 " << bad_offset << " +\n";
-    if (const uint64_t end = bad_offset + bad_length; end != kDeviceSize)
-      map << end << " " << kDeviceSize - end << " +\n";
+    if (const uint64_t end = bad_offset + bad_length; end != kFaultyDeviceSize)
+      map << end << " " << kFaultyDeviceSize - end << " +\n";
     map.close();
     const std::string file_path = directory_.get_path("mount/disk");
     std::filesystem::create_directory(directory_.get_path("mount"));
-    server_ = Process::spawn_process(
-                  {.command = {"/usr/bin/nbdfuse", file_path, "--command", "nbdkit", "--single", "--filter=ddrescue",
-                               "memory", std::to_string(kDeviceSize), "ddrescue-mapfile=" + directory_.get_path("map")},
-                   .log_path = directory_.get_path("log")})
+    server_ = Process::spawn_process({.command = {"/usr/bin/nbdfuse", file_path, "--command", "nbdkit", "--single",
+                                                  "--filter=ddrescue", "memory", std::to_string(kFaultyDeviceSize),
+                                                  "ddrescue-mapfile=" + directory_.get_path("map")},
+                                      .log_path = directory_.get_path("log")})
                   .value();
     EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(file_path); }));
     device_path_ = run_command({"/sbin/losetup", "--find", "--show", "--direct-io=on", file_path}).value();
@@ -93,7 +93,7 @@ TEST_F(BadSectorTest, EachFailedAttemptRestartsTheTimeout) {
 }
 
 TEST_F(BadSectorTest, DriveWithoutAReadableBlockIsUnavailable) {
-  attach_device(0, kDeviceSize);
+  attach_device(0, kFaultyDeviceSize);
   EXPECT_THAT(read_blocks(2), ElementsAre(kUnavailable, kUnavailable));
 }
 

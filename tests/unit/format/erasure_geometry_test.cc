@@ -8,17 +8,17 @@ namespace ecvol {
 namespace {
 
 // Buffers of `length` bytes for every position.
-struct Codeword {
-  explicit Codeword(size_t length) : contents(kMaxMemberCount, std::vector<uint8_t>(length)) {
+struct GeometryCodeword {
+  explicit GeometryCodeword(size_t length) : contents(kMaxMemberCount, std::vector<uint8_t>(length)) {
     for (uint32_t position = 0; position < kMaxMemberCount; ++position) buffers[position] = contents[position].data();
   }
   std::vector<std::vector<uint8_t>> contents;
   CodewordBuffers buffers;
 };
 
-struct EncodedRow : Codeword {
+struct EncodedRow : GeometryCodeword {
   EncodedRow(uint32_t data_count, uint32_t parity_count, size_t length)
-      : Codeword(length),
+      : GeometryCodeword(length),
         code(data_count, parity_count),
         data(BitMask::make_prefix(data_count)),
         all(BitMask::make_prefix(data_count + parity_count)) {
@@ -43,7 +43,7 @@ void for_each_subset(BitMask candidates, uint32_t count, const Function& functio
 void check_every_erasure_pattern(uint32_t data_count, uint32_t parity_count) {
   constexpr size_t kLength = 64;
   const EncodedRow row(data_count, parity_count, kLength);
-  const Codeword decoded(kLength);
+  const GeometryCodeword decoded(kLength);
   for_each_subset(row.all, parity_count, [&](BitMask erased) {
     CodewordBuffers inputs = row.buffers;
     for (const uint32_t position : erased) std::memset(inputs[position] = decoded.buffers[position], 0, kLength);
@@ -73,7 +73,7 @@ bool is_invertible(std::vector<std::vector<uint8_t>> matrix) {
 
 // The parity rows of the generator matrix, found by encoding unit vectors.
 std::vector<std::vector<uint8_t>> get_parity_rows(uint32_t data_count, uint32_t parity_count) {
-  Codeword row(kMaxMemberCount);
+  GeometryCodeword row(kMaxMemberCount);
   const BitMask data = BitMask::make_prefix(data_count);
   for (const uint32_t position : data) row.contents[position][position] = 1;
   ErasureCode(data_count, parity_count)
@@ -138,7 +138,7 @@ RC_GTEST_PROP(ErasureGeometryTest, ReadModifyWriteEqualsEncoding, ()) {
   row.code.add_to_parity(position, row.buffers[position], parities, row.buffers);
   fill_random_bytes(row.contents[position], 100);
   row.code.add_to_parity(position, row.buffers[position], parities, row.buffers);
-  const Codeword expected(kBlockSize);
+  const GeometryCodeword expected(kBlockSize);
   row.code.compute_positions(kBlockSize, row.data, row.buffers, parities, expected.buffers);
   for (const uint32_t parity : parities) RC_ASSERT(row.contents[parity] == expected.contents[parity]);
 }
@@ -150,7 +150,7 @@ RC_GTEST_PROP(ErasureGeometryTest, EverySumIsWrongIfAndOnlyIfASourceIs, (bool is
   while (sources.get_count() > row.data.get_count()) sources.erase(generate_position(sources));
   if (is_corrupt) row.contents[generate_position(sources)][generate_below(kBlockSize)] ^= generate_between(1, 255);
 
-  Codeword sums(kBlockSize);
+  GeometryCodeword sums(kBlockSize);
   for (BitMask remaining = sources; !remaining.is_empty();) {
     const uint32_t position = generate_position(remaining);
     remaining.erase(position);

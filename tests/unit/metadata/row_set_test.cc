@@ -11,16 +11,16 @@
 namespace ecvol {
 namespace {
 
-constexpr RowRange kAllRows{0, uint64_t{1} << 48};
-constexpr uint64_t kRowCount = uint64_t{9} << 30;
+constexpr RowRange kRowRangeLimit{0, uint64_t{1} << 48};
+constexpr uint64_t kSetRowCount = uint64_t{9} << 30;
 
 std::vector<uint64_t> list_all_rows(const RowSet& rows) {
-  return rows.list_rows(kAllRows, SIZE_MAX);
+  return rows.list_rows(kRowRangeLimit, SIZE_MAX);
 }
 
 // Also checks that CRoaring reads each bitmap, and that its own encoding is accepted.
 std::unique_ptr<RowSet> copy_through_encoding(const RowSet& rows) {
-  auto copy = std::make_unique<RowSet>(kRowCount);
+  auto copy = std::make_unique<RowSet>(kSetRowCount);
   for (const uint64_t part_index : rows.list_parts()) {
     std::vector<uint8_t> bytes = rows.copy_part(part_index).encode_bytes();
     const RowRange range{part_index * RowSet::kPartRowCount, (part_index + 1) * RowSet::kPartRowCount};
@@ -48,7 +48,7 @@ RowRange generate_range(uint64_t base) {
 RC_GTEST_PROP(RowSetTest, BehavesLikeStdSet, ()) {
   const uint64_t base =
       *rc::gen::element<uint64_t>(0, 65536 - 3000, RowSet::kPartRowCount - 9000, (uint64_t{1} << 33) - 3000);
-  auto current = std::make_unique<RowSet>(kRowCount);
+  auto current = std::make_unique<RowSet>(kSetRowCount);
   std::set<uint64_t> expected;
   for (uint64_t step_count = 1 + generate_below(25); step_count > 0; --step_count) {
     RowSet& rows = *current;
@@ -93,7 +93,7 @@ RC_GTEST_PROP(RowSetTest, BehavesLikeStdSet, ()) {
 RC_GTEST_PROP(RowSetTest, EncodesAfterEveryChangeOfAdjacentRanges, ()) {
   constexpr uint64_t kUnitCount = 16;
   const uint64_t unit_size = *rc::gen::element<uint64_t>(1, 2, 4096, 8192);
-  RowSet rows(kRowCount);
+  RowSet rows(kSetRowCount);
   std::bitset<kUnitCount> expected;
   for (int step = 0; step < 30; ++step) {
     const uint64_t begin = generate_below(kUnitCount);
@@ -129,7 +129,7 @@ RC_GTEST_PROP(RowSetTest, GroupsCoverExactlyTheAlignedRangesOfTheirRows, ()) {
 
 TEST(RowSetTest, HoldsEveryRowOfTheLargestDiskCompactly) {
   const RowRange range{0, 30'720'000'000'000 / kBlockSize};
-  RowSet rows(kRowCount);
+  RowSet rows(kSetRowCount);
   ASSERT_TRUE(rows.insert_range(range));
   ASSERT_TRUE(rows.erase_range({5, range.end - 5}));
   EXPECT_EQ(copy_through_encoding(rows)->count_range(range), 10);
@@ -156,13 +156,13 @@ TEST(RowSetTest, ConcurrentReaderSeesTheRowsThatDoNotChange) {
     for (const uint64_t row_count : {2, 50, 40'000}) rows.insert_range({0, row_count});
     rows.erase_range({0, kPresentRow});
     rows.insert_range({kAbsentRow + 1, kAbsentRow + 50});
-    rows.erase_range({kPresentRow + 1, kAllRows.end});
+    rows.erase_range({kPresentRow + 1, kRowRangeLimit.end});
   }
 }
 
 // The next three have containers near the cardinality of 4096, which separates arrays from bitsets.
 TEST(RowSetTest, EncodesABitsetThatARangeRemovalLeftWith4096Rows) {
-  RowSet rows(kRowCount);
+  RowSet rows(kSetRowCount);
   insert_every_third_row(rows, 4098);
   rows.erase_range({0, 4});
   const std::vector<uint64_t> expected = list_all_rows(rows);
@@ -171,7 +171,7 @@ TEST(RowSetTest, EncodesABitsetThatARangeRemovalLeftWith4096Rows) {
 }
 
 TEST(RowSetTest, EncodesManyRunsAfterARangeInsertion) {
-  RowSet rows(kRowCount);
+  RowSet rows(kSetRowCount);
   rows.insert_range({20'000, 20'010});
   insert_every_third_row(rows, 3000);
   rows.insert_range({30'000, 30'010});
@@ -180,7 +180,7 @@ TEST(RowSetTest, EncodesManyRunsAfterARangeInsertion) {
 }
 
 TEST(RowSetTest, EncodesManyRunsAfterARangeRemoval) {
-  RowSet rows(kRowCount);
+  RowSet rows(kSetRowCount);
   rows.insert_range({20'000, 20'010});
   insert_every_third_row(rows, 3000);
   rows.erase_range({20'002, 20'005});
@@ -208,7 +208,7 @@ TEST(PortableBitmapTest, RefusesMalformedArrays) {
 }
 
 TEST(PortableBitmapTest, RefusesARunBeyondItsContainer) {
-  RowSet rows(kRowCount);
+  RowSet rows(kSetRowCount);
   rows.insert_range({65'500, 65'536});
   std::vector<uint8_t> bytes = rows.copy_part(0).encode_bytes();
   ASSERT_TRUE(rows.insert_groups(0, 1, bytes));

@@ -16,7 +16,7 @@ using testing::HasSubstr;
 using Data = std::vector<uint8_t>;
 
 constexpr ByteRange kBlock{3 * kBlockSize, kBlockSize};
-constexpr uint64_t kVolumeSize = 1 * kMiB;
+constexpr uint64_t kContentSize = 1 * kMiB;
 
 struct Write {
   ByteRange range;
@@ -51,7 +51,7 @@ class ExpectedContentTest : public testing::TestWithParam<bool> {
   ExpectedContentTest() {
     if (GetParam()) model.use_dense_versions();
   }
-  ExpectedContent model{"volume", kVolumeSize, InitialContent::kZeros, 100};
+  ExpectedContent model{"volume", kContentSize, InitialContent::kZeros, 100};
 };
 
 INSTANTIATE_TEST_SUITE_P(SparseAndDense, ExpectedContentTest, testing::Bool());
@@ -80,7 +80,7 @@ TEST_P(ExpectedContentTest, RejectsTornDataWhileBothVersionsAreLegal) {
 TEST_P(ExpectedContentTest, RejectsMisdirectedData) {
   complete_write(model);
   EXPECT_THAT(check_read(model, complete_write(model, {0, kBlockSize})), HasSubstr("sector 0 of this volume"));
-  ExpectedContent other_model("other", kVolumeSize, InitialContent::kZeros, 100);
+  ExpectedContent other_model("other", kContentSize, InitialContent::kZeros, 100);
   EXPECT_THAT(check_read(model, complete_write(other_model)), HasSubstr("of another volume"));
 }
 
@@ -170,11 +170,11 @@ TEST_P(ExpectedContentTest, AcceptsRandomLinearizableHistories) {
 }
 
 TEST(ExpectedContentContentTest, AcceptsAnEarlierLoadOnlyWhenConfigured) {
-  ExpectedContent earlier_model("volume", kVolumeSize, InitialContent::kZeros, 1);
+  ExpectedContent earlier_model("volume", kContentSize, InitialContent::kZeros, 1);
   const Data earlier_data = complete_write(earlier_model);
-  ExpectedContent strict_model("volume", kVolumeSize, InitialContent::kZeros, 100);
+  ExpectedContent strict_model("volume", kContentSize, InitialContent::kZeros, 100);
   EXPECT_THAT(check_read(strict_model, earlier_data), HasSubstr("stale"));
-  ExpectedContent model("volume", kVolumeSize, InitialContent::kEarlierLoad, 100);
+  ExpectedContent model("volume", kContentSize, InitialContent::kEarlierLoad, 100);
   EXPECT_EQ(check_read(model, earlier_data), "");
   complete_write(model);
   EXPECT_THAT(check_read(model, earlier_data), HasSubstr("stale"));
@@ -193,7 +193,7 @@ TEST(ExpectedContentContentTest, FindsOnlyTheWrittenBlocksOfAHugeVolume) {
 }
 
 TEST(ExpectedContentContentTest, PeriodicBlocksRevealStaleMisdirectedAndTornData) {
-  ExpectedContent model("volume", kVolumeSize, InitialContent::kZeros, uint64_t{1} << 52,
+  ExpectedContent model("volume", kContentSize, InitialContent::kZeros, uint64_t{1} << 52,
                         ContentFormat::kPeriodicBlocks);
   model.use_dense_versions();
   const Data zeros(kBlockSize);
@@ -207,14 +207,14 @@ TEST(ExpectedContentContentTest, PeriodicBlocksRevealStaleMisdirectedAndTornData
   EXPECT_THAT(check_read(model, other_block_data), HasSubstr("misdirected"));
   EXPECT_THAT(check_read(model, overlay_data(new_data, kBlockSize - 512, Bytes(old_data).first(512))),
               HasSubstr("corrupt"));
-  EXPECT_EQ(model.find_written_range(kBlockSize, kVolumeSize), kBlock);
+  EXPECT_EQ(model.find_written_range(kBlockSize, kContentSize), kBlock);
 }
 
 TEST(ExpectedContentContentTest, DataHasUniformBytesAndNoRepeatedWord) {
-  ExpectedContent model("volume", kVolumeSize, InitialContent::kZeros, 1);
-  const Data data = complete_write(model, {0, kVolumeSize});
+  ExpectedContent model("volume", kContentSize, InitialContent::kZeros, 1);
+  const Data data = complete_write(model, {0, kContentSize});
   std::array<double, 256> probabilities{};
-  for (const uint8_t value : data) probabilities[value] += 1.0 / kVolumeSize;
+  for (const uint8_t value : data) probabilities[value] += 1.0 / kContentSize;
   double entropy_bits = 0;
   for (const double probability : probabilities) entropy_bits -= probability * std::log2(probability);
   EXPECT_GT(entropy_bits, 7.99);
