@@ -10,7 +10,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-PROGRAM_NAMES = ("ecvol", "ecvol-bench", "ecvol-disk", "ecvold")
+PROGRAM_NAMES = ("ecvol", "ecvol-agent", "ecvol-bench", "ecvol-disk", "ecvold")
 # An option or a subcommand: an indented term, then its description after two spaces or on further indented lines.
 ENTRY_PATTERN = re.compile(r"^ {2,4}(\S.*?)(?: {2,}(.*))?$((?:\n {8,}.*)*)", re.MULTILINE)
 

@@ -59,16 +59,19 @@ Task<Result<nbd::NegotiatedExport>> ForwardedVolume::renew_connection(TimePoint 
 }
 
 uint64_t ForwardedVolume::count_window_bytes(const Request& request) const {
-  if (sent_write_count_ == 0) return 0;
+  if (sent_writes_.empty()) return 0;
   return sizeof(nbd::RequestHeader) + (request.command == NbdCommand::kWrite ? request.length : 0);
 }
 
 bool ForwardedVolume::can_send(const Request& request) const {
   if (window_bytes_ + count_window_bytes(request) > kMaxWindowBytes) return false;
-  return clients_.size() == 1 || std::ranges::none_of(sent_, [&](const Request* other) {
-           return &other->client_ != &request.client_ && other->is_write() &&
-                  other->offset < request.offset + request.length && request.offset < other->offset + other->length;
-         });
+  if (!request.is_write() && clients_.size() == 1) return true;
+  for (auto item = sent_writes_.lower_bound(request.offset + request.length); item != sent_writes_.begin();) {
+    const Request& write = *(--item)->second;
+    if (write.offset + write.length <= request.offset) break;
+    if (request.is_write() || &write.client_ != &request.client_) return false;
+  }
+  return true;
 }
 
 void ForwardedVolume::send_requests() {
@@ -86,7 +89,7 @@ void ForwardedVolume::send_requests() {
     }
     if (!can_send(request)) return;
     window_bytes_ += request.window_bytes_ = count_window_bytes(request);
-    sent_write_count_ += request.is_write() ? 1 : 0;
+    if (request.is_write()) sent_writes_.emplace(request.offset, &request);
     ++submitted_count_;
     sent_.splice(sent_.end(), waiting_, request.position_);
     connection_.client->submit(request);
@@ -96,7 +99,7 @@ void ForwardedVolume::send_requests() {
 void ForwardedVolume::finish_request(Request& request, Status status) {
   sent_.erase(request.position_);
   window_bytes_ -= request.window_bytes_;
-  sent_write_count_ -= request.is_write() ? 1 : 0;
+  if (request.is_write()) sent_writes_.erase(request.offset);
   progress_time_ = get_time();
   reconnect_delay_ = {};
   if (is_outdated() || connection_.client == nullptr) changed_.notify_all();
@@ -115,7 +118,7 @@ void ForwardedVolume::fail_waiting_requests(const Status& error) {
 // F2. Returns false if the connection must be reset, because it has a write of a closed client.
 bool ForwardedVolume::confirm_clients() {
   for (LocalClient* const client : clients_) check_closed(*client);
-  return std::ranges::none_of(sent_, [](const Request* request) { return request->is_write() && request->client_.is_closed; });
+  return std::ranges::none_of(sent_writes_, [](const auto& item) { return item.second->client_.is_closed; });
 }
 
 bool ForwardedVolume::is_stalled() const {
@@ -165,7 +168,8 @@ Task<> ForwardedVolume::close_connection(std::string_view reason) {
   connection_.client.reset();
   co_await changed_.wait_until([this] { return submitted_count_ == 0; });
   waiting_.splice(waiting_.begin(), sent_);
-  sent_write_count_ = window_bytes_ = 0;
+  sent_writes_.clear();
+  window_bytes_ = 0;
 }
 
 Task<Result<ControllerConnection>> ForwardedVolume::search_controller(SearchOptions search) {

@@ -5,9 +5,11 @@
 //       waits for the requests of that connection, so the original never takes effect after the repetition.
 //   F2  A handshake and an answer to a probe tell the controller that the authors of this connection's writes are
 //       connected. No write of a client that had closed before either is sent after it, or is unanswered at it.
-//   F3  The controller sees one connection, so it cannot order the local ones. A request is not sent while another
-//       client has an overlapping, unanswered write.
+//   F3  Unanswered writes do not overlap, so a repetition cannot undo another write. A read is not sent while another
+//       client has an overlapping, unanswered write: the controller sees one connection, and cannot order the two.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include <list>
 
@@ -89,7 +91,7 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   RequestList waiting_;         // In the order of arrival.
   RequestList sent_;            // Unanswered, and older than the waiting ones.
   size_t submitted_count_ = 0;  // Of `sent_`: those that the NbdClient has not completed.
-  size_t sent_write_count_ = 0;
+  absl::btree_map<uint64_t, const Request*> sent_writes_;  // By offset.
   uint64_t window_bytes_ = 0;  // Of the requests in `sent_` that were sent behind an unanswered write.
 
   ControllerConnection connection_;

@@ -67,7 +67,7 @@ class WorkerDirectory {
   // A killed worker leaves its socket behind.
   void remove_stale_sockets() const {
     std::error_code error;
-    for (const std::filesystem::path path : std::filesystem::directory_iterator(get_path(""), error)) {
+    for (const std::filesystem::path& path : std::filesystem::directory_iterator(get_path(""), error)) {
       if (absl::IsNotFound(open_client_process(path.filename().string()).status())) unlink(path.c_str());
     }
   }

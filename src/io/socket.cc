@@ -59,6 +59,11 @@ Result<AddressList> look_up_address(const HostPort& address, int flags) {
 }
 
 Task<Result<AddressList>> resolve_without_blocking(HostPort address, TimePoint deadline) {
+  if (address.is_unix_socket()) {
+    const Result<SocketAddress> path = make_unix_address(address.host);
+    if (!path.ok()) co_return path.status();
+    co_return AddressList{*path};
+  }
   if (Result<AddressList> numeric = look_up_address(address, AI_NUMERICHOST); numeric.ok()) co_return numeric;
   static HostResolver& resolver = *new HostResolver(resolve_address);
   co_return co_await resolver.resolve_host(std::move(address), deadline);
@@ -111,7 +116,14 @@ Result<HostPort> parse_host_port(std::string_view text) {
   return address;
 }
 
+Result<HostPort> parse_endpoint(std::string_view text) {
+  if (!text.starts_with('/')) return parse_host_port(text);
+  ECVOL_RETURN_IF_ERROR(make_unix_address(std::string(text)).status());
+  return HostPort{.host = std::string(text)};
+}
+
 std::string format_host_port(const HostPort& address) {
+  if (address.is_unix_socket()) return address.host;
   if (address.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", address.host, address.port);
   return fmt::format("{}:{}", address.host, address.port);
 }

@@ -16,10 +16,14 @@ namespace ecvol {
 struct HostPort {
   std::string host;  // A host name, or an IPv4 or IPv6 address without brackets.
   uint16_t port = 0;
+
+  bool is_unix_socket() const { return host.starts_with('/'); }
 };
 
 // Accepts HOST:PORT and [IPV6]:PORT. Port 0 lets the kernel choose when listening.
 Result<HostPort> parse_host_port(std::string_view text);
+// Also accepts the absolute path of a Unix socket, which becomes the host. Only connect_to() can use that.
+Result<HostPort> parse_endpoint(std::string_view text);
 std::string format_host_port(const HostPort& address);
 
 // An IPv4, IPv6 or Unix socket address.

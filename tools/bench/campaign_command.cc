@@ -70,6 +70,7 @@ void add_campaign_command(CLI::App& app) {
   add_duration_option(command, "--media-error-overlap", options.media_error_overlap,
                       "Overlap media errors on p + 1 members with absences, copies and crashes for this time")
       ->excludes(loop_option, rebuild_option);
+  command.add_flag("--agent", options.has_agent, "Use ecvol-agent with TLS, and kill and pause its processes too");
   command.add_flag("--corruption,!--no-corruption", options.has_silent_corruption,
                    "Inject bit rot, lost writes and misdirected writes (the default)");
   command.add_option("--data", options.data_count, "Data disks")->capture_default_str();
@@ -79,7 +80,7 @@ void add_campaign_command(CLI::App& app) {
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   add_history_workload_options(command, options.workload);
-  command.add_option("--programs", options.program_directory, "Directory of ecvol, ecvold and ecvol-disk")
+  command.add_option("--programs", options.program_directory, "Directory of ecvol, ecvold, ecvol-agent and ecvol-disk")
       ->check(CLI::ExistingDirectory);
   command.add_option("--controller-argument", options.controller_arguments, "Added to ecvold's command line")
       ->allow_extra_args(false);

@@ -86,7 +86,7 @@ void add_record_command(CLI::App& parent) {
   command.footer(
       "Example: ecvol-bench history record run.history --address 127.0.0.1:10809 --volume a,b --fill --read-back");
   command.add_option("FILE", arguments->path, "History file to create")->required();
-  command.add_option("--address", arguments->addresses, "HOST:PORT of each controller's NBD server")
+  command.add_option("--address", arguments->addresses, "HOST:PORT of each controller, or the absolute path of an agent's socket")
       ->required()
       ->delimiter(',');
   command.add_option("--volume", arguments->volume_names, "Volumes, which no other client may write")
@@ -116,6 +116,8 @@ void add_check_command(CLI::App& parent) {
   command.add_flag("--json", arguments->is_json, "Print the report as JSON");
   command.add_flag("--proxy", arguments->options.has_proxy,
                    "A proxy or the network may have ended connections that the controller still served");
+  command.add_flag("--agent", arguments->options.limits.has_agent,
+                   "The requests passed an agent, which holds them during a failover; implies --proxy");
   command.add_flag("--within-parity", arguments->options.limits.is_within_parity,
                    "The faults never exceeded p members, so every error is a violation");
   add_duration_option(command, "--reply-timeout", arguments->options.limits.reply_timeout, "Limit for each reply");

@@ -1,1 +1,1 @@
-ecvol_add_library(campaign ecvol_cluster ecvol_checker)
+ecvol_add_library(campaign ecvol_agent ecvol_cluster ecvol_checker)

@@ -50,33 +50,45 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
     ++cluster.extra_disk_count;
     cluster.controller_arguments.push_back(fmt::format("--set=engine.spare_timeout={}us", options.spare_timeout / 1us));
   }
+  if (options.has_agent)
+    std::ranges::copy(get_agent_controller_arguments(options.directory), std::back_inserter(cluster.controller_arguments));
   return cluster;
 }
 
 // The volumes take these modes in turn, because the controller orders the connections of each by other rules.
 struct ClientMode {
-  bool is_single_writer;
-  const char* label_suffix;
-};
-constexpr std::array<ClientMode, 3> kClientModes = {{{true, "+recorder"}, {false, ""}, {true, ""}}};
+  std::string get_export_name(const std::string& name) const { return label.empty() ? name : name + "+" + label; }
 
+  bool is_single_writer;
+  std::string label;  // Of a manual attachment.
+};
+
+ClientMode get_client_mode(const CampaignOptions& options, uint64_t volume_index) {
+  return {.is_single_writer = volume_index % 3 != 1, .label = volume_index % 3 == 0 && !options.has_agent ? "recorder" : ""};
+}
+
+// Succeeds if the volume exists already.
 Status create_volume(const AdminClient& client, const std::string& name, uint64_t size, const ClientMode& mode) {
-  return client
+  const Status status = client
       .send_request("volume/create", {{"name", name}, {"size_bytes", size}, {"single_writer", mode.is_single_writer}})
       .status();
+  if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+  if (mode.label.empty()) return {};
+  return client.send_request("volume/attach", {{"name", name}, {"label", mode.label}, {"address", "127.0.0.1"}}).status();
 }
 
 // Returns their export names.
-Result<std::vector<std::string>> create_volumes(const Testbed& testbed, uint32_t volume_count) {
+Result<std::vector<std::string>> create_volumes(const Testbed& testbed, const CampaignOptions& options) {
+  const uint32_t volume_count = options.volume_count;
   const Result<ActiveController> controller = testbed.wait_for_active_controller(30s);
   if (!controller.ok()) return controller.status();
   const uint64_t size = controller->status.free_bytes / 100 * kVolumeCapacityPercent / volume_count / kMiB * kMiB;
   std::vector<std::string> names;
   for (uint32_t index = 0; index < volume_count; ++index) {
     const std::string name = fmt::format("volume{}", index);
-    const ClientMode& mode = kClientModes[index % kClientModes.size()];
+    const ClientMode mode = get_client_mode(options, index);
     ECVOL_RETURN_IF_ERROR(create_volume(controller->client, name, size, mode));
-    names.push_back(name + mode.label_suffix);
+    names.push_back(mode.get_export_name(name));
   }
   return names;
 }
@@ -93,23 +105,24 @@ bool retry_operation(const Testbed& testbed, std::stop_token stop_token,
 
 // Creates, uses and deletes small volumes, so that extents are freed and reused during the faults. A new volume must
 // read as zeros, and never as the data of a deleted one.
-void churn_volumes(std::stop_token stop_token, const Testbed& testbed, history::ClientOptions options,
+void churn_volumes(std::stop_token stop_token, const Testbed& testbed, const CampaignOptions& campaign_options, history::ClientOptions options,
                    std::set<std::string>& deleted_names) {
   options.connection_count = 1;
   options.workload.requests_per_second = std::max(options.workload.requests_per_second / 2, 1U);
   for (uint64_t index = 0;; ++index) {
     const std::string name = fmt::format("scratch{}", index);
-    const ClientMode& mode = kClientModes[index % kClientModes.size()];
+    const ClientMode mode = get_client_mode(campaign_options, index);
     const auto ensure_volume = [&](const AdminClient& client) {
-      const Status status = create_volume(client, name, kScratchVolumeSize, mode);
-      return status.ok() || absl::IsAlreadyExists(status);
+      return create_volume(client, name, kScratchVolumeSize, mode).ok();
     };
     const auto delete_volume = [&](const AdminClient& client) {
       const Status status = client.delete_volume(name);
+      // A manual attachment remains, and so does that of a worker that was killed before this process closed the volume.
+      if (absl::IsFailedPrecondition(status)) client.send_request("volume/evict", {{"name", name}}).IgnoreError();
       return status.ok() || absl::IsNotFound(status);
     };
     if (!retry_operation(testbed, stop_token, ensure_volume)) return;
-    history::VolumeClient client(testbed.get_writer(), options, name + mode.label_suffix);
+    history::VolumeClient client(testbed.get_writer(), options, mode.get_export_name(name));
     if (client.open_volume(history::InitialContent::kAssumeZeros, stop_token).ok()) {
       std::jthread workload([&](std::stop_token workload_stop_token) { client.run_workload(workload_stop_token); });
       history::sleep_unless_stopped(2s, stop_token);
@@ -136,11 +149,11 @@ Status check_deleted_volumes(const Testbed& testbed, const std::set<std::string>
   return Status{};
 }
 
-Status run_random_faults(Testbed& testbed, history::Recorder& recorder, const history::ClientOptions& client_options,
+Status run_random_faults(Testbed& testbed, history::Recorder& recorder, HostAgent* agent, const history::ClientOptions& client_options,
                          const CampaignOptions& options) {
   std::set<std::string> deleted_names;
-  std::jthread churn(churn_volumes, std::cref(testbed), client_options, std::ref(deleted_names));
-  FaultInjector injector(testbed, recorder, options);
+  std::jthread churn(churn_volumes, std::cref(testbed), std::cref(options), client_options, std::ref(deleted_names));
+  FaultInjector injector(testbed, recorder, agent, options);
   while (count_faults(testbed.get_fault_counts()) < options.fault_count) {
     ECVOL_RETURN_IF_ERROR(injector.run_episode());
     ECVOL_RETURN_IF_ERROR(testbed.get_writer().flush_file());
@@ -168,8 +181,8 @@ Status verify_set(Testbed& testbed, history::Recorder& recorder, uint64_t seed) 
   return testbed.stop_controllers();
 }
 
-Status run_load_and_faults(Testbed& testbed, const CampaignOptions& options, Json& measurements) {
-  const Result<std::vector<std::string>> volume_names = create_volumes(testbed, options.volume_count);
+Status run_load_and_faults(Testbed& testbed, HostAgent* agent, const CampaignOptions& options, Json& measurements) {
+  const Result<std::vector<std::string>> volume_names = create_volumes(testbed, options);
   if (!volume_names.ok()) return volume_names.status();
   history::ClientOptions client_options{.max_span = UINT64_MAX, .seed = options.seed, .workload = options.workload};
   std::vector<std::string> admin_endpoints;
@@ -177,9 +190,16 @@ Status run_load_and_faults(Testbed& testbed, const CampaignOptions& options, Jso
     client_options.addresses.push_back(history::parse_server_address(node.listen_address).value());
     admin_endpoints.push_back(node.socket_path);
   }
+  if (agent != nullptr) {
+    ECVOL_RETURN_IF_ERROR(agent->start_listener());
+    client_options.addresses = {{.host = fs::absolute(agent->get_socket_path())}};
+  }
   history::Recorder recorder(testbed.get_writer(), client_options, *volume_names, admin_endpoints);
   // After a failure, requests to a paused or hung process would delay the recorder's end.
-  absl::Cleanup kill_nodes = [&] { testbed.kill_all_nodes().IgnoreError(); };
+  absl::Cleanup kill_nodes = [&] {
+    testbed.kill_all_nodes().IgnoreError();
+    if (agent != nullptr) agent->kill_processes();
+  };
   ECVOL_RETURN_IF_ERROR(recorder.open_volumes(history::InitialContent::kAssumeZeros));
   // In the random campaign one volume starts unallocated.
   ECVOL_RETURN_IF_ERROR(recorder.fill_volumes(options.volume_count - (is_long_rebuild(options) ? 0 : 1)));
@@ -189,21 +209,23 @@ Status run_load_and_faults(Testbed& testbed, const CampaignOptions& options, Jso
   } else if (options.hang_duration > Duration::zero()) {
     ECVOL_RETURN_IF_ERROR(run_hung_drive(testbed, options, measurements));
   } else {
-    ECVOL_RETURN_IF_ERROR(run_random_faults(testbed, recorder, client_options, options));
+    ECVOL_RETURN_IF_ERROR(run_random_faults(testbed, recorder, agent, client_options, options));
   }
   recorder.stop_workload();
   return verify_set(testbed, recorder, options.seed);
 }
 
-Status check_logs(const Testbed& testbed) {
+Status check_logs(const Testbed& testbed, const HostAgent& agent) {
   std::vector<const char*> markers = {"Sanitizer", "runtime error:", "check failed:", "terminate called"};
   // A read or a scrub repairs a wrong block before `ecvol check` can find it.
   if (!testbed.has_injected_corruption) markers.insert(markers.end(), {" checksum_error: ", " parity_mismatch: "});
-  for (const ClusterNode& node : testbed.list_nodes()) {
-    std::ifstream log(node.log_path);
+  std::vector<fs::path> paths = {agent.get_log_path()};
+  for (const ClusterNode& node : testbed.list_nodes()) paths.push_back(node.log_path);
+  for (const fs::path& path : paths) {
+    std::ifstream log(path);
     for (std::string line; std::getline(log, line);) {
       if (std::ranges::any_of(markers, [&](const char* marker) { return line.find(marker) != std::string::npos; })) {
-        return make_error(ErrorCode::kInternal, "{}: {}", node.log_path.string(), line);
+        return make_error(ErrorCode::kInternal, "{}: {}", path.string(), line);
       }
     }
   }
@@ -228,7 +250,9 @@ uint64_t count_faults(const std::map<std::string, uint64_t>& fault_counts) {
 
 Result<CampaignReport> run_campaign(const CampaignOptions& options) {
   ECVOL_RETURN_IF_ERROR(history::validate_workload(options.workload));
-  Result<LocalCluster> cluster = LocalCluster::create_cluster(options.directory, get_cluster_options(options));
+  const auto write_key = [&](const LocalCluster&) { return write_agent_key(options.directory); };
+  Result<LocalCluster> cluster = LocalCluster::create_cluster(options.directory, get_cluster_options(options),
+                                                              options.has_agent ? LocalCluster::FormatHandler(write_key) : nullptr);
   if (!cluster.ok()) return cluster.status();
   const fs::path history_path = options.directory / "history";
   const auto writer = history::HistoryWriter::create_file(history_path);
@@ -241,11 +265,12 @@ Result<CampaignReport> run_campaign(const CampaignOptions& options) {
                                   absl::FormatTime("%H:%M:%E3S UTC", absl::Now(), absl::UTCTimeZone())));
 
   CampaignReport report;
-  report.failure = run_load_and_faults(testbed, options, report.measurements);
-  report.failure.Update(check_logs(testbed));
+  HostAgent agent(testbed.get_cluster());
+  report.failure = run_load_and_faults(testbed, options.has_agent ? &agent : nullptr, options, report.measurements);
+  report.failure.Update(check_logs(testbed, agent));
   report.fault_counts = testbed.get_fault_counts();
   ECVOL_RETURN_IF_ERROR((*writer)->flush_file());
-  Result<history::HistoryReport> history_report = history::check_history_file(history_path, {});
+  Result<history::HistoryReport> history_report = history::check_history_file(history_path, {.limits = {.has_agent = options.has_agent}});
   if (!history_report.ok()) return report.failure.ok() ? history_report.status() : report.failure;
   report.history = *std::move(history_report);
   if (report.is_clean() && !options.should_keep_files) ECVOL_RETURN_IF_ERROR(remove_files(options.directory));

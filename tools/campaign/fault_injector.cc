@@ -14,8 +14,8 @@ constexpr Duration kSpareActivationTimeout = 10s;  // In addition to the spare t
 
 }  // namespace
 
-FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, const CampaignOptions& options)
-    : testbed_(testbed), recorder_(recorder), random_(options.seed), options_(options) {}
+FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, HostAgent* agent, const CampaignOptions& options)
+    : testbed_(testbed), recorder_(recorder), agent_(agent), random_(options.seed), options_(options) {}
 
 // Log-uniform over a factor of 100, so that both races and timeouts are reached.
 void FaultInjector::sleep_randomly(Duration max_duration) {
@@ -140,6 +140,10 @@ Status FaultInjector::run_step() {
       {20, 14, &FaultInjector::kill_controller},       {5, 4, &FaultInjector::pause_controller, true},
       {5, 5, &FaultInjector::crash_during_recovery},   {0, 10, &FaultInjector::cut_power},
   });
+  static constexpr std::array kAgentFaults = {&FaultInjector::restart_listener, &FaultInjector::kill_worker,
+                                              &FaultInjector::pause_worker};
+  if (agent_ != nullptr && random_.draw_chance(30))
+    ECVOL_RETURN_IF_ERROR((this->*kAgentFaults[random_.draw_below(kAgentFaults.size())])());
   std::vector<uint32_t> weights;
   weights.reserve(kActions.size());
   for (const Action& action : kActions) {

@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "tools/campaign/host_agent.h"
 #include "tools/campaign/options.h"
 #include "tools/campaign/testbed.h"
 #include "tools/checker/recorder.h"
@@ -16,7 +17,8 @@ namespace ecvol::campaign {
 
 class FaultInjector {
  public:
-  FaultInjector(Testbed& testbed, history::Recorder& recorder, const CampaignOptions& options);
+  // `agent` is null if the clients connect directly.
+  FaultInjector(Testbed& testbed, history::Recorder& recorder, HostAgent* agent, const CampaignOptions& options);
 
   Status run_episode();
 
@@ -75,9 +77,13 @@ class FaultInjector {
   Status pause_controller() { return disturb_controller(NodeFault::kPaused); }
   Status crash_during_recovery();
   Status cut_power();
+  Status restart_listener();
+  Status kill_worker();
+  Status pause_worker();
 
   Testbed& testbed_;
   history::Recorder& recorder_;
+  HostAgent* const agent_;
   Random random_;
   const CampaignOptions& options_;
   std::set<size_t> copied_members_;  // An older copy of their current disk exists.

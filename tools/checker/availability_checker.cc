@@ -66,9 +66,12 @@ void AvailabilityChecker::add_reply(Timestamp submit_time, Timestamp time, const
   // Without condition events, a request that has no reply may have been sent to a paused or unreachable controller.
   const bool has_reply = outcome == Outcome::kSuccess || outcome == Outcome::kError;
   if (!has_reply && !has_conditions_) return;
-  const Duration reply_time = time - submit_time - sum_overlaps(pauses_[request.address_index], period);
+  const Duration pause_duration = limits_.has_agent ? 0s : sum_overlaps(pauses_[request.address_index], period);
+  const Duration reply_time = time - submit_time - pause_duration;
   max_reply_time_ = std::max(max_reply_time_, reply_time);
-  if (reply_time > limits_.reply_timeout) {
+  if (limits_.has_agent) {
+    if (reply_time > limits_.resume_timeout) held_requests_.push_back({period, describe_request(request)});
+  } else if (reply_time > limits_.reply_timeout) {
     report_period(ViolationKind::kLateReply, {period, describe_request(request)});
   }
 }
@@ -112,6 +115,10 @@ Duration AvailabilityChecker::get_longest_unexcused_time(Period period) const {
 
 void AvailabilityChecker::finish_history(Timestamp end_time) {
   report_.statistics["max_reply_milliseconds"] = max_reply_time_ / 1ms;
+  for (const SuspectPeriod& request : held_requests_) {
+    if (get_longest_unexcused_time(request.period) > limits_.resume_timeout)
+      report_period(ViolationKind::kLateReply, request);
+  }
   if (!has_conditions_ && !has_status_ && !limits_.is_within_parity) return;
   const Periods& excess_loss = has_conditions_ ? get_periods(Condition::kExcessLoss) : reported_excess_loss_;
   for (const SuspectPeriod& error : errors_) {

@@ -17,6 +17,9 @@ struct AvailabilityLimits {
   Duration refusal_delay = 2s;  // Writes are refused this long after more than p members became unreachable.
   // For a history without condition events: the faults never exceeded p members, so the status excuses no error.
   bool is_within_parity = false;
+  // An agent holds requests during an outage and a failover. So a reply is due `resume_timeout` after the set has a
+  // controller and enough members again, in place of `reply_timeout`.
+  bool has_agent = false;
 };
 
 // The periods with more than p lost members come from condition events. A history without any takes them from the
@@ -63,6 +66,7 @@ class AvailabilityChecker {
   std::map<uint32_t, Timestamp> last_write_times_;  // Of the volumes under load.
   std::vector<SuspectPeriod> errors_;
   std::vector<SuspectPeriod> write_gaps_;
+  std::vector<SuspectPeriod> held_requests_;
   Duration max_reply_time_{};
 };
 

@@ -37,13 +37,14 @@ Result<HostPort> parse_server_address(std::string_view text) {
   constexpr std::string_view kNbdScheme = "nbd://";
   if (text.starts_with(kNbdScheme)) text.remove_prefix(kNbdScheme.size());
   if (text.ends_with('/')) text.remove_suffix(1);
-  return parse_host_port(text);
+  return parse_endpoint(text);
 }
 
 NbdSession::NbdSession(const HostPort& address, const std::string& export_name) : handle_(nbd_create(), nbd_close) {
   ECVOL_CHECK(handle_ != nullptr);
   if (nbd_set_export_name(handle_.get(), export_name.c_str()) < 0 ||
-      nbd_aio_connect_tcp(handle_.get(), address.host.c_str(), std::to_string(address.port).c_str()) < 0) {
+      (address.is_unix_socket() ? nbd_aio_connect_unix(handle_.get(), address.host.c_str()) :
+      nbd_aio_connect_tcp(handle_.get(), address.host.c_str(), std::to_string(address.port).c_str())) < 0) {
     last_error_ = get_libnbd_error();
     handle_.reset();
   }
@@ -55,6 +56,10 @@ bool NbdSession::is_ready() const {
 
 uint64_t NbdSession::get_export_size() const {
   return nbd_get_size(handle_.get());
+}
+
+bool NbdSession::supports_multiple_connections() const {
+  return nbd_can_multi_conn(handle_.get()) == 1;
 }
 
 void NbdSession::stall_after_next_request(Duration delay) {

@@ -15,7 +15,7 @@ struct nbd_handle;
 
 namespace ecvol::history {
 
-// Accepts HOST:PORT and [IPV6]:PORT, with an optional nbd:// prefix.
+// Accepts HOST:PORT and [IPV6]:PORT, with an optional nbd:// prefix, and the absolute path of a Unix socket.
 Result<HostPort> parse_server_address(std::string_view text);
 
 struct Command {
@@ -32,6 +32,7 @@ class NbdSession {
   bool is_ready() const;
   bool is_closed() const { return !handle_; }
   uint64_t get_export_size() const;
+  bool supports_multiple_connections() const;
   const std::string& get_last_error() const { return last_error_; }
   // Outstanding commands by cookie; the first is the oldest.
   const std::map<int64_t, Command>& get_commands() const { return commands_; }

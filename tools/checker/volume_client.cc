@@ -31,18 +31,19 @@ class ConnectionWait : public RequestSource {
   std::stop_token stop_token_;
 };
 
-ClientOptions adapt_options(ClientOptions options, const std::string& export_name) {
-  if (export_name.find('+') != std::string::npos) options.queue_depth *= std::exchange(options.connection_count, 1);
-  return options;
-}
-
 }  // namespace
 
 VolumeClient::VolumeClient(HistoryWriter& writer, ClientOptions options, std::string name)
     : writer_(writer),
-      options_(adapt_options(std::move(options), name)),
+      options_(std::move(options)),
       name_(std::move(name)),
       random_(options_.seed ^ std::hash<std::string>{}(name_)) {
+  for (uint32_t index = 0; index < options_.addresses.size(); ++index) connections_.push_back({.address_index = index});
+}
+
+void VolumeClient::create_connections() {
+  if (!supports_multiple_connections_) options_.queue_depth *= std::exchange(options_.connection_count, 1);
+  connections_.clear();
   for (uint32_t index = 0; index < options_.addresses.size() * options_.connection_count; ++index) {
     connections_.push_back({.address_index = index / options_.connection_count});
   }
@@ -52,6 +53,7 @@ Status VolumeClient::open_volume(InitialContent initial_content, std::stop_token
   ConnectionWait connection_wait(size_, options_.timeout, std::move(stop_token));
   run_source(connection_wait);
   if (size_ == 0) return make_error(ErrorCode::kUnavailable, "cannot open volume {}: {}", name_, last_error_);
+  create_connections();
   if (initial_content != InitialContent::kAssumeZeros) {
     const bool is_overwriting = initial_content == InitialContent::kOverwrite;
     SequentialPass pass(is_overwriting ? RequestType::kWriteZeroes : RequestType::kRead, size_, options_.timeout);
@@ -131,7 +133,10 @@ void VolumeClient::maintain_connection(Connection& connection, TimePoint now) {
     if (now > connection.connect_time + kHandshakeTimeout) session.close_connection(Outcome::kAbandoned);
     return;
   }
-  if (size_ == 0) size_ = std::min(session.get_export_size(), options_.max_span) / kBlockSize * kBlockSize;
+  if (size_ == 0) {
+    size_ = std::min(session.get_export_size(), options_.max_span) / kBlockSize * kBlockSize;
+    supports_multiple_connections_ = session.supports_multiple_connections();
+  }
   const auto& commands = session.get_commands();
   const bool has_timed_out = !commands.empty() && now > commands.begin()->second.submit_time + options_.timeout;
   if (has_timed_out) {

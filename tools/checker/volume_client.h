@@ -6,8 +6,8 @@
 // Some connections are closed with requests in flight, and some stall first, so that their last write arrives late. The
 // next connection then reads or overwrites that write's range, and it is read again when the write may have arrived.
 //
-// A name with a label (NAME+LABEL) gets one connection to each address, with the queue depth of all, as a virtual
-// machine has.
+// An export without NBD_FLAG_CAN_MULTI_CONN gets one connection to each address, with the queue depth of all, as a
+// virtual machine has.
 #pragma once
 
 #include "tools/checker/history_writer.h"
@@ -59,6 +59,7 @@ class VolumeClient {
     std::optional<PlannedRequest> first_request;  // For the next session.
   };
 
+  void create_connections();
   Status run_pass(SequentialPass& pass);
   void run_source(RequestSource& source);
   void maintain_connection(Connection& connection, TimePoint now);
@@ -73,12 +74,13 @@ class VolumeClient {
   SectorAddress get_sector_address(uint64_t offset) const;
 
   HistoryWriter& writer_;
-  const ClientOptions options_;
+  ClientOptions options_;
   const std::string name_;
   Random random_;
   std::vector<Connection> connections_;
   std::optional<uint32_t> volume_index_;  // Requests are recorded once it is set.
   uint64_t size_ = 0;
+  bool supports_multiple_connections_ = false;  // Known once `size_` is.
   uint64_t last_connection_id_ = 0;
   size_t outstanding_count_ = 0;
   std::optional<PlannedRequest> stale_read_probe_;  // Set during the workload.

@@ -89,6 +89,7 @@ class LocalCluster {
 
   const std::filesystem::path& get_directory() const { return directory_; }
   const ClusterOptions& get_options() const { return options_; }
+  std::filesystem::path get_program_path(const char* name) const;
   // The original members in index order, then the extra disks.
   const std::vector<ClusterNode>& get_disks() const { return disks_; }
   const std::vector<ClusterNode>& get_controllers() const { return controllers_; }
@@ -142,7 +143,6 @@ class LocalCluster {
   Status save_configuration() const;
   Status start_new_set(const FormatHandler& format_handler) const;
   std::filesystem::path get_node_path(const ClusterNode& node, const char* extension) const;
-  std::filesystem::path get_program_path(const char* name) const;
   std::filesystem::path get_emulator_path() const { return get_program_path("../lib/libecvol_nvme_emulator.so"); }
   std::optional<Process> find_process(const ClusterNode& node) const;
   std::vector<std::string> build_command_prefix(const char* program_name) const;

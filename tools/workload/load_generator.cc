@@ -59,7 +59,7 @@ class LoadGenerator::Implementation {
     std::vector<HostPort> addresses;
     for (const std::string& text : {options.address, options.standby_address}) {
       if (text.empty() && !addresses.empty()) continue;
-      const Result<HostPort> address = parse_host_port(text);
+      const Result<HostPort> address = parse_endpoint(text);
       if (!address.ok()) return address.status();
       addresses.push_back(*address);
     }

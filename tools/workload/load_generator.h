@@ -29,7 +29,7 @@ enum class InitialContent : uint8_t {
 };
 
 struct LoadOptions {
-  std::string address;                    // HOST:PORT of the NBD server.
+  std::string address;                    // HOST:PORT of the NBD server, or the path of an agent's socket.
   std::string standby_address;            // Optional. Connection attempts alternate between the two addresses.
   std::vector<std::string> volume_names;  // Each volume gets one connection, on one thread.
   uint32_t thread_count = 1;
