@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from agent import Agent, ClientProcess, format_controller_arguments
 from harness import Cluster, NamespaceCluster, check_logs
 
 # These take minutes under a sanitizer. They start first, so that no worker runs one while the others are idle.
@@ -90,3 +91,39 @@ def namespace_cluster(memory_directory: Path) -> Iterator[NamespaceCluster]:
             check_logs(cluster.directory.glob("*.log"))
         finally:
             cluster.delete_nodes()
+
+
+@pytest.fixture
+def start_agent(work_directory: Path) -> Iterator[Callable[..., Agent]]:
+    """Starts an agent for a cluster, or for None and the addresses in its arguments. Each is another host."""
+    agents: list[Agent] = []
+
+    def start_new_agent(cluster: Cluster | None, *arguments: object) -> Agent:
+        agents.append(Agent(work_directory / f"host{len(agents) + 1}",
+                            [*(format_controller_arguments(cluster) if cluster else []), *arguments],
+                            cluster.prefix if isinstance(cluster, NamespaceCluster) else ()))
+        return agents[-1]
+
+    yield start_new_agent
+    for started_agent in agents:
+        started_agent.kill_processes()
+    check_logs(started_agent.log_path for started_agent in agents)
+
+
+@pytest.fixture
+def agent(start_agent: Callable[..., Agent], cluster: Cluster) -> Agent:
+    return start_agent(cluster)
+
+
+@pytest.fixture
+def start_client() -> Iterator[Callable[..., ClientProcess]]:
+    """Starts a ClientProcess with `arguments`, and connects it to `uri`."""
+    clients: list[ClientProcess] = []
+
+    def start_new_client(uri: str, *arguments: str) -> ClientProcess:
+        clients.append(ClientProcess(*arguments))
+        return clients[-1].connect(uri)
+
+    yield start_new_client
+    for client in clients:
+        client.kill()

@@ -1,0 +1,66 @@
+// The agent's decisions that need no socket.
+#include <gtest/gtest.h>
+
+#include "agent/attachment_table.h"
+#include "agent/grow.h"
+
+namespace ecvol::agent {
+namespace {
+
+TEST(AttachmentUseTest, OnlyARunningGuestThatSentNoDisconnectKeepsAClosedVolume) {
+  enum class End : uint8_t { kFailedHandshake, kClose, kDisconnectCommand };
+  for (const bool is_guest : {false, true}) {
+    for (const End end : {End::kFailedHandshake, End::kClose, End::kDisconnectCommand}) {
+      for (const bool has_process_ended : {false, true}) {
+        AttachmentUse use(is_guest);
+        use.add_handle();
+        if (end != End::kFailedHandshake) use.record_close(end == End::kDisconnectCommand);
+        EXPECT_TRUE(use.is_needed(has_process_ended));
+        use.remove_handle();
+        EXPECT_EQ(use.is_needed(has_process_ended), is_guest && end != End::kDisconnectCommand && !has_process_ended);
+      }
+    }
+  }
+}
+
+TEST(AttachmentUseTest, LastCloseDecides) {
+  for (const bool is_last_disconnect : {false, true}) {
+    AttachmentUse use(/*is_guest=*/true);
+    use.record_close(!is_last_disconnect);
+    use.record_close(is_last_disconnect);
+    EXPECT_EQ(use.is_needed(/*has_process_ended=*/false), !is_last_disconnect);
+  }
+}
+
+TEST(GuestArgumentsTest, FindsTheOptionsOfQemu) {
+  const std::string uuid = "0123abcd-0000-0000-0000-00000000ffff";
+  const auto parse_arguments = [](const std::vector<std::string>& words) {
+    const GuestArguments guest = parse_guest_arguments(words);
+    return std::pair(guest.uuid, guest.has_incoming_option);
+  };
+  const std::pair<std::string, bool> no_guest;
+  EXPECT_EQ(parse_arguments({"qemu", "-uuid", uuid}), std::pair(uuid, false));
+  EXPECT_EQ(parse_arguments({"qemu", "--incoming", "defer", "--uuid", "0123ABCD-0000-0000-0000-00000000FFFF"}),
+            std::pair(uuid, true));
+  EXPECT_EQ(parse_arguments({}), no_guest);
+  EXPECT_EQ(parse_arguments({"qemu", "-uuid"}), no_guest);
+  EXPECT_EQ(parse_arguments({"qemu", "-uuid", "../" + uuid.substr(3)}), no_guest);
+}
+
+TEST(ClientProcessTest, KeyOfAnotherStartTimeIsAnEndedProcess) {
+  nbd::ProcessIdentity identity = get_process_identity(Process::open_process(getpid()).value());
+  EXPECT_TRUE(open_client_process(format_process_key(identity)).ok());
+  ++identity.start_time;
+  EXPECT_EQ(open_client_process(format_process_key(identity)).status().code(), ErrorCode::kNotFound);
+  EXPECT_EQ(open_client_process("x").status().code(), ErrorCode::kInvalidArgument);
+}
+
+TEST(GrowTest, Qcow2CapacityLeavesSpaceForMetadata) {
+  EXPECT_EQ(compute_qcow2_capacity(kMiB, 64 * kKiB, false), 0U);
+  EXPECT_EQ(compute_qcow2_capacity(128 * kMiB, 64 * kKiB, false), 125 * kMiB);
+  EXPECT_EQ(compute_qcow2_capacity(128 * kMiB, 64 * kKiB, true), 121 * kMiB);
+  EXPECT_EQ(compute_qcow2_capacity(1024 * kGiB, 64 * kKiB, false), 1024 * kGiB - 514 * kMiB);
+}
+
+}  // namespace
+}  // namespace ecvol::agent
