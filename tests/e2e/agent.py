@@ -98,11 +98,12 @@ def format_controller_arguments(cluster: Cluster) -> list[str]:
 
 
 class Agent:
-    """A listener on `directory`/default.sock, for the host that is named like `directory`."""
+    """A listener on `directory`/`name`.sock, for the host that is named like `directory`."""
 
-    def __init__(self, directory: Path, arguments: Sequence[object], prefix: Sequence[object] = ()) -> None:
+    def __init__(self, directory: Path, arguments: Sequence[object], prefix: Sequence[object] = (),
+                 name: str = "default") -> None:
         directory.mkdir(exist_ok=True)
-        self.directory, self.socket, self.log_path = directory, directory / "default.sock", directory / "agent.log"
+        self.directory, self.socket, self.log_path = directory, directory / f"{name}.sock", directory / f"{name}.log"
         self.command = [str(word) for word in (*prefix, AGENT, "--listen", self.socket, "--host-name", directory.name,
                                                *arguments)]
         self.start_listener()

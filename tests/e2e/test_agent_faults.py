@@ -92,14 +92,15 @@ def test_write_in_transit_overwrites_another_host_only_while_its_client_lives(cl
     with Relay(cluster.uri) as relay:
         agent = start_agent(None, "--controller", relay.address)
         client = start_client(agent.get_uri("db"))
+        session = relay.hold_last_session()
+        cookie = client.start_write(1)
         other_client = start_client(start_agent(cluster).get_uri("db"))
-        with HeldRequests(relay) as held_requests:
-            cookie = client.start_write(1)
-            held_requests.wait_for_data()
-            agent.signal_worker(client.process.pid, signal.SIGSTOP)
-            if is_killed:
-                client.kill()
-            other_client.write_value(2)
+        agent.signal_worker(client.process.pid, signal.SIGSTOP)
+        if is_killed:
+            client.kill()
+        other_client.write_value(2)
+        session.is_held = False
+        session.is_released.set()
         time.sleep(1)
         assert other_client.read_values() == [2]
         agent.signal_worker(client.process.pid, signal.SIGCONT)

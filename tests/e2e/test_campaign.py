@@ -20,7 +20,7 @@ def run_campaign(directory, *arguments):
                          "--max-request-size", "8MiB", *SEVERAL_THREADS, *arguments, expected_status=None,
                          timeout=900)
     print(result.stderr)
-    check_logs(directory.glob("controller*.log"))
+    check_logs([*directory.glob("controller*.log"), *directory.glob("agent.log")])
     assert result.returncode == 0, result.stdout
     assert not directory.exists()
     return json.loads(result.stdout)
@@ -34,6 +34,12 @@ def test_random_faults_keep_every_promise(memory_directory, seed, data, parity):
     assert report["fault_count"] >= 25
     assert statistics["writes"] > 0 and statistics["reads"] > 0 and statistics["volume_read_backs"] >= 4
     assert statistics["write_zeroes"] > 0 and statistics["trims"] > 0
+
+
+def test_random_faults_through_the_agent_keep_every_promise(memory_directory):
+    report = run_campaign(memory_directory / "campaign", "--agent", "--faults", 40, "--seed", 3)
+    assert report["fault_counts"].keys() >= {"listener_kill", "worker_kill"}
+    assert report["history"]["statistics"]["volume_read_backs"] >= 4
 
 
 def test_member_moves_onto_a_hot_spare(memory_directory):

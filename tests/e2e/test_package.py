@@ -1,23 +1,32 @@
-"""The Debian package, unpacked into a temporary directory."""
+"""The Debian packages, unpacked into a temporary directory."""
 
 import gzip
+import os
 import re
-
-import pytest
 
 from harness import BIN_DIRECTORY, run_program
 
 
-@pytest.fixture
-def package_root(work_directory):
+def check_agent_package(root):
+    files = {f"/{path.relative_to(root)}" for path in root.rglob("*") if path.is_file()}
+    assert set((root / "DEBIAN/conffiles").read_text().split()) == {path for path in files if path.startswith("/etc")}
+    assert {path for path in files if path.startswith("/usr/bin")} == {"/usr/bin/ecvol-agent"}
+    assert {f"/usr/lib/systemd/system/ecvol-agent@.{kind}" for kind in ("service", "socket")} <= files
+    assert os.access(root / "etc/libvirt/hooks/qemu.d/ecvol", os.X_OK)
+    run_program(root / "usr/bin/ecvol-agent", "--listen", "default.sock", "--config", root / "etc/ecvol/agent.toml",
+                "--check-config")
+    page = gzip.decompress((root / "usr/share/man/man1/ecvol-agent.1.gz").read_bytes()).decode().replace("\\-", "-")
+    assert "ecvol-agent grow" in page and "--controller" in page
+
+
+def test_packages_run_a_set_and_document_every_command(work_directory):
     run_program("cpack", "-G", "DEB", "--config", BIN_DIRECTORY.parent / "CPackConfig.cmake", "-B", work_directory)
-    [package] = work_directory.glob("*.deb")
-    assert "liburing" in run_program("dpkg-deb", "--field", package, "Depends").stdout
-    run_program("dpkg-deb", "--extract", package, work_directory / "root")
-    return work_directory / "root"
-
-
-def test_package_runs_a_set_and_documents_every_command(package_root, work_directory):
+    for package in work_directory.glob("*.deb"):
+        run_program("dpkg-deb", "--raw-extract", package, work_directory / package.name.split("_")[0])
+    check_agent_package(work_directory / "ecvol-agent")
+    package_root = work_directory / "ecvol"
+    assert "liburing" in (package_root / "DEBIAN/control").read_text()
+    assert not (package_root / "usr/share/doc/ecvol/journal").exists()
     ecvol, cluster_directory = package_root / "usr/bin/ecvol", work_directory / "set"
     run_program(ecvol, "cluster", "up", cluster_directory, "--data", 2, "--parity", 1, "--disk-size", "256MiB")
     try:

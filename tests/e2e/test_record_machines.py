@@ -49,15 +49,15 @@ def test_recording_covers_a_rebuild_and_counts_a_failover(memory_directory):
         for name in ("controller0", "controller1"):
             run_program(*SCRIPT, "volumes", memory_directory / name, "--volumes", 2, "--size", "16MiB")
         recorder = start_role("record", "client", *hosts, "--volumes", "2", "--duration", "10m", "--rate", "100",
-                              "--max-request-size", "1MiB", "--listen", f"{network}.200:10810")
+                              "--max-request-size", "1MiB")
         wait_for_output("client", "The load is running")
         result = run_program(*SCRIPT, "rebuild", memory_directory / "controller0", 1, disks[5])
         assert "rebuild_seconds=" in result.stdout
         active_controller.kill()
         wait_until(lambda: '"healthy"' in get_state("controller1"), "the takeover")
-        wait_for_output("client/haproxy", "controller1 is UP")
+        wait_for_output("client/agent", f"connected to the controller {hosts[1]}")
         recorder.terminate()
         assert recorder.wait(timeout=120) == 1
     summary = (memory_directory / "client.log").read_text().splitlines()[-1]
     check_logs(memory_directory.glob("*.log"))
-    assert re.match(r"FAILED: violations=0 requests_with_error=0 failovers=[1-9]\d* proxy_evictions=[1-9]", summary)
+    assert re.match(r"FAILED: violations=0 requests_with_error=0 failovers=[1-9]\d* reconnections=[1-9]", summary)

@@ -142,8 +142,9 @@ Status FaultInjector::run_step() {
   });
   static constexpr std::array kAgentFaults = {&FaultInjector::restart_listener, &FaultInjector::kill_worker,
                                               &FaultInjector::pause_worker};
+  // In turn, so that a short run has each of them.
   if (agent_ != nullptr && random_.draw_chance(30))
-    ECVOL_RETURN_IF_ERROR((this->*kAgentFaults[random_.draw_below(kAgentFaults.size())])());
+    ECVOL_RETURN_IF_ERROR((this->*kAgentFaults[agent_fault_count_++ % kAgentFaults.size()])());
   std::vector<uint32_t> weights;
   weights.reserve(kActions.size());
   for (const Action& action : kActions) {

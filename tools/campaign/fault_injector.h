@@ -87,6 +87,7 @@ class FaultInjector {
   Random random_;
   const CampaignOptions& options_;
   std::set<size_t> copied_members_;  // An older copy of their current disk exists.
+  size_t agent_fault_count_ = 0;
   // Of the current episode.
   bool may_exceed_parity_ = false;
   bool has_paused_controller_ = false;
