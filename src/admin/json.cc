@@ -17,7 +17,8 @@ namespace ecvol {
   state, reason, is_active, set_uuid, term, data_count, parity_count, tolerated_failure_count, capacity_bytes,         \
       free_bytes, freeing_bytes, unerased_journal_bytes, extent_bytes, volume_count, destage_backlog_bytes,            \
       bad_block_count, unreadable_block_count, is_catalog_damaged, members, spare_addresses, spares, scrub, checksums, \
-      is_rebuild_paused, pacer, pacer_limit, counters, former_drives, duplicate_disks, outage_cause
+      is_rebuild_paused, pacer, pacer_limit, counters, former_drives, duplicate_disks, outage_cause,                   \
+      undestageable_bytes
 #define ECVOL_ENCODE_FIELD(field) document[#field] = value.field;
 #define ECVOL_DECODE_FIELD(field) document.at(#field).get_to(value.field);
 #define ECVOL_FOR_EACH_FIELD(action, ...) NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(action, __VA_ARGS__))
@@ -80,12 +81,10 @@ void from_json(const Json& document, MemberStatus& value) {
 
 void to_json(Json& document, const SetStatus& value) {
   ECVOL_FOR_EACH_FIELD(ECVOL_ENCODE_FIELD, ECVOL_SET_FIELDS)
-  ECVOL_ENCODE_FIELD(undestageable_bytes)
 }
 
 void from_json(const Json& document, SetStatus& value) {
   ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_FIELD, ECVOL_SET_FIELDS)
-  value.undestageable_bytes = document.value("undestageable_bytes", uint64_t{0});  // Version 3.0.0 has no such field.
 }
 
 void to_json(Json& document, SetState state) {

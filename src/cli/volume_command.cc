@@ -3,19 +3,18 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
-#include <unistd.h>
 
 #include <climits>
-#include <random>
 
 #include "admin/health.h"
-#include "admin/volume_address.h"
 #include "base/units.h"
+#include "cli/attachment_command.h"
 #include "cli/client_settings.h"
 #include "cli/text.h"
 #include "cli/volume_top_command.h"
 #include "command_line/parsed_option.h"
 #include "engine/rebuild/discard_progress.h"
+#include "nbd/export_name.h"
 
 namespace ecvol {
 namespace {
@@ -23,14 +22,11 @@ namespace {
 struct ShowOptions {
   std::string name;
   std::string address;
-  std::string client_label;
+  std::string attachment_id;
+  std::string agent_socket_path = kDefaultAgentSocketPath;
   std::string node_name = kDefaultNodeName;
   std::optional<int> boot_index;
 };
-
-std::string generate_label(std::string_view prefix) {
-  return fmt::format("{}{:08x}", prefix, std::random_device()());
-}
 
 // A size in decimal units, such as 1GB, is rarely whole blocks. A plain byte count stays exact, so that a forgotten
 // unit is refused.
@@ -41,46 +37,19 @@ Result<uint64_t> parse_volume_size(std::string_view text) {
 }
 
 std::string format_volume_list(const Json& response) {
-  TableRows rows = {{"NAME", "SIZE", "ALLOCATED", "CONNECTIONS", "MODE", "MAX IOPS", "MAX BANDWIDTH", "PROTECTED"}};
+  TableRows rows = {
+      {"NAME", "SIZE", "ALLOCATED", "CONNECTIONS", "MODE", "MAX IOPS", "MAX BANDWIDTH", "PROTECTED", "HOST"}};
   for (const Json& volume : response) {
-    rows.push_back({volume.at("name"), format_size(volume.at("size_bytes")), format_size(volume.at("allocated_bytes")),
-                    volume.at("open_count").dump()});
-    if (!volume.contains("is_protected")) continue;  // A controller of release 2.0.0 lists no settings.
     const uint64_t max_iops = volume.at("max_iops");
     const uint64_t max_rate = volume.at("max_bytes_per_second");
     const char* const write_mode = volume.at("is_single_writer") ? "single-writer" : "shared";
-    rows.back().insert(
-        rows.back().end(),
-        {volume.at("is_read_only") ? "read-only" : write_mode, max_iops == 0 ? "-" : std::to_string(max_iops),
-         max_rate == 0 ? "-" : format_rate(max_rate), volume.at("is_protected") ? "yes" : "no"});
+    const auto hosts = volume.at("hosts").get<std::vector<std::string>>();
+    rows.push_back({volume.at("name"), format_size(volume.at("size_bytes")), format_size(volume.at("allocated_bytes")),
+                    volume.at("open_count").dump(), volume.at("is_read_only") ? "read-only" : write_mode,
+                    max_iops == 0 ? "-" : std::to_string(max_iops), max_rate == 0 ? "-" : format_rate(max_rate),
+                    volume.at("is_protected") ? "yes" : "no", hosts.empty() ? "-" : absl::StrJoin(hosts, ",")});
   }
   return format_table(rows);
-}
-
-Result<ExportLocation> locate_export(const Json& volume, const ShowOptions& options) {
-  Result<HostPort> address =
-      parse_host_port(options.address.empty() ? volume.at("listen_address").get<std::string>() : options.address);
-  ECVOL_RETURN_IF_ERROR(address.status());
-  if (address->host == "0.0.0.0" || address->host == "::") {
-    char host_name[HOST_NAME_MAX + 1] = {};
-    gethostname(host_name, HOST_NAME_MAX);
-    address->host = host_name;
-  }
-  // Two clients on one host can be told apart only by their labels, so every use of the settings gets its own.
-  const std::string label = options.client_label.empty() ? generate_label("") : options.client_label;
-  ECVOL_RETURN_IF_ERROR(check_client_label(label));
-  // An identity that may write is preferred.
-  const Json& identities = volume.at("identities");
-  const auto identity =
-      std::ranges::min_element(identities, {}, [](const Json& entry) { return entry["is_read_only"]; });
-  const bool has_identity = identity != identities.end();
-  return ExportLocation{.address = *address,
-                        .export_name = format_volume_address({volume.at("name"), volume.at("identity"), label}),
-                        .tls_mode = volume.at("tls_mode"),
-                        .identity = has_identity ? identity->at("name") : "IDENTITY",
-                        .is_read_only = (has_identity ? *identity : volume).at("is_read_only"),
-                        .node_name = options.node_name,
-                        .boot_index = options.boot_index};
 }
 
 std::string format_volume(const Json& volume) {
@@ -94,43 +63,43 @@ std::string format_volume(const Json& volume) {
                                           volume.at("is_protected") ? ", protected from deletion" : "")},
                     {"limits:", fmt::format("{} IOPS, {}", max_iops == 0 ? "unlimited" : std::to_string(max_iops),
                                             max_rate == 0 ? "unlimited bandwidth" : format_rate(max_rate))},
-                    {"uri:", volume.at("uri")}};
+                    {"uri:", volume.at("uri")},
+                    {"agent uri:", volume.at("agent_uri")}};
   for (const Json& identity : volume.at("identities")) {
     rows.push_back(
         {"identity:", identity.at("name").get<std::string>() + (identity.at("is_read_only") ? " (read-only)" : "")});
   }
-  if (!volume.at("writer").is_null()) rows.push_back({"writer:", volume.at("writer")});
-  for (const Json& client_name : volume.at("fenced_clients")) rows.push_back({"fenced:", client_name});
+  for (const Json& attachment : volume.at("attachments")) {
+    const char* const activity = attachment.at("is_connected") ? ", connected" : ", not connected";
+    rows.push_back(
+        {"attachment:", format_attachment(attachment) + (attachment.at("state") == "active" ? activity : ", revoked")});
+  }
   for (const Json& connection : volume.at("connections")) {
     rows.push_back({"client:", fmt::format("{} from {} ({})", connection.at("client").get<std::string>(),
                                            connection.at("peer_address").get<std::string>(),
                                            connection.at("role").get<std::string>())});
   }
   const auto indent_lines = [](const std::string& text) { return "  " + absl::StrReplaceAll(text, {{"\n", "\n  "}}); };
-  return fmt::format(
-      "{}\n\nQEMU, on a host with haproxy.cfg or 60-ecvol-client.conf of /usr/share/ecvol:\n{}\n\nlibvirt, inside "
-      "<domain>:\n{}\n\nOr, with libvirt 9.2 or later, inside <devices>:\n{}",
-      format_table(rows), indent_lines(volume.at("qemu_arguments")), indent_lines(volume.at("libvirt_commandline_xml")),
-      indent_lines(volume.at("libvirt_xml")));
+  return fmt::format("{}\n\nlibvirt, inside <devices>:\n{}\n\nQEMU:\n{}", format_table(rows),
+                     indent_lines(volume.at("libvirt_xml")), indent_lines(volume.at("qemu_arguments")));
 }
 
 Status run_volume_show(const CommandContext& context, const ShowOptions& options) {
   Result<Json> volume = context.make_client().send_request("volume/show", {{"name", options.name}});
   ECVOL_RETURN_IF_ERROR(volume.status());
-  const Result<ExportLocation> location = locate_export(*volume, options);
-  ECVOL_RETURN_IF_ERROR(location.status());
-  // A label allows one connection. Only a direct client of a shared volume may use several.
-  ExportLocation uri_location = *location;
-  if (options.client_label.empty()) {
-    const bool needs_label = !options.address.empty() || volume->at("is_single_writer");
-    uri_location.export_name = format_volume_address(
-        {volume->at("name"), volume->at("identity"), needs_label ? generate_label(kTemporaryLabelPrefix) : ""});
-  }
-  volume->update({{"uri", format_export_uri(uri_location)},
-                  {"qemu_arguments", format_qemu_arguments(*location)},
-                  {"qemu_blockdev", describe_qemu_blockdev(*location)},
-                  {"libvirt_commandline_xml", format_libvirt_command_line(*location)},
-                  {"libvirt_xml", format_libvirt_disk(*location)}});
+  const Result<ExportLocation> direct_location = locate_export(*volume, options.address, options.attachment_id);
+  ECVOL_RETURN_IF_ERROR(direct_location.status());
+  ExportLocation agent_location = *direct_location;
+  agent_location.agent_socket_path = options.agent_socket_path;
+  agent_location.export_name = format_export_name({.name = volume->at("name"), .identity = volume->at("identity")});
+  ExportLocation guest_location = options.attachment_id.empty() ? agent_location : *direct_location;
+  guest_location.node_name = options.node_name;
+  guest_location.boot_index = options.boot_index;
+  volume->update({{"uri", format_export_uri(*direct_location)},
+                  {"agent_uri", format_export_uri(agent_location)},
+                  {"qemu_arguments", format_qemu_arguments(guest_location)},
+                  {"qemu_blockdev", describe_qemu_blockdev(guest_location)},
+                  {"libvirt_xml", format_libvirt_disk(guest_location)}});
   context.print_result(*volume, format_volume(*volume));
   return {};
 }
@@ -296,21 +265,26 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
 
   const auto show_options = std::make_shared<ShowOptions>();
   CLI::App& show = add_admin_command(
-      group, context, {"show", "Show a volume's clients, URI, and QEMU and libvirt settings", "ecvol volume show db"},
+      group, context, {"show", "Show a volume's clients, URIs, and libvirt and QEMU settings", "ecvol volume show db"},
       [&context, show_options] { return run_volume_show(context, *show_options); });
   show.add_option("NAME", show_options->name, "The volume's name")->required();
-  show.add_option("--label", show_options->client_label, "Names the client in the settings (default: random)");
+  show.add_option("--agent-socket", show_options->agent_socket_path, "The socket of ecvol-agent on the VM host")
+      ->type_name("PATH")
+      ->capture_default_str();
+  show.add_option("--label", show_options->attachment_id, "Print the settings of this manual attachment instead")
+      ->type_name("ID");
   show.add_option("--node-name", show_options->node_name, "Names the disk in the QEMU settings")->capture_default_str();
   show.add_option("--boot-index", show_options->boot_index, "The disk's index in QEMU's boot order")
       ->check(CLI::Range(0, INT_MAX));
-  show.add_option("--address", show_options->address, "The address that clients use, such as a proxy's")
+  show.add_option("--address", show_options->address, "The controller's address as direct clients reach it")
       ->type_name("HOST:PORT");
 
   add_size(add_change_command({"resize", "Grow a volume", "ecvol volume resize db --size 40GiB"},
                               "Resized volume {name} to {size}. Clients see the new size on a new connection; "
                               "vm-hosts.md has the steps for a running guest."));
-  add_change_command({"delete", "Delete a volume that no client has open, and its data", "ecvol volume delete db"},
-                     "Deleted volume {name}.");
+  add_change_command(
+      {"delete", "Delete a volume that no client has open or attached, and its data", "ecvol volume delete db"},
+      "Deleted volume {name}.");
   add_request_option<std::string>(
       add_change_command({"rename", "Rename a volume, also while it is open", "ecvol volume rename db db-old"},
                          "Renamed volume {name} to {new_name}."),
@@ -320,18 +294,12 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
                      "Volume {name} is protected from deletion.");
   add_change_command({"unprotect", "Allow the deletion of a volume", "ecvol volume unprotect db"},
                      "Volume {name} can be deleted.");
-  CLI::App& evict = add_request_command(
-      group, context,
-      {"evict", "Disconnect a client and refuse its writes until it is readmitted", "ecvol volume evict db"},
-      "volume/evict", arguments,
-      [](const Json& response) { return fmt::format("Evicted {}.", response.at("client").get<std::string>()); });
-  add_request_option<std::string>(evict, "NAME", arguments, "name", "The volume's name")->required();
-  add_request_option<std::string>(evict, "--client", arguments, "client",
-                                  "As `volume show` names it (default: the writer)");
+  add_attachment_commands(group, context);
   add_request_option<std::string>(
-      add_change_command({"readmit", "Let a fenced client write again", "ecvol volume readmit db --client 10.0.0.7"},
+      add_change_command({"readmit", "Let a client of an earlier volume open this one by its name",
+                          "ecvol volume readmit db --client 10.0.0.7"},
                          "Readmitted to volume {name}."),
-      "--client", arguments, "client", "As `volume show` names it (default: all fenced clients)");
+      "--client", arguments, "client", "As `volume show --json` names it (default: all former holders of the name)");
   add_volume_top_command(group, context);
   add_bad_block_commands(app, context);
   add_catalog_commands(app, context);

@@ -27,6 +27,13 @@ void load_attribute(const VolumeAttributes& attributes, const char* key, uint64_
   if (entry != attributes.end() && absl::SimpleAtoi(entry->second, &number)) value = number;
 }
 
+bool has_access(const AccessPolicy& policy, const std::string& identity, const std::string& volume_name,
+                std::vector<std::string> IdentityRule::* patterns, const std::vector<std::string>& stored_identities) {
+  const auto rule = policy.identities.find(identity);
+  return (rule != policy.identities.end() && matches_any_pattern(rule->second.*patterns, volume_name)) ||
+         std::ranges::count(stored_identities, identity) != 0;
+}
+
 }  // namespace
 
 std::vector<std::string> list_attribute_identities(const VolumeAttributes& attributes, const char* key) {
@@ -64,21 +71,21 @@ Status AccessPolicy::admit_client(const NbdClientInfo& client) const {
   return make_error(ErrorCode::kPermissionDenied, "a TLS pre-shared key or client certificate is required");
 }
 
+bool AccessPolicy::has_write_right(const NbdClientInfo& client, const std::string& volume_name,
+                                   const VolumeAttributes& attributes) const {
+  return !client.identity || has_access(*this, *client.identity, volume_name, &IdentityRule::volumes,
+                                        list_attribute_identities(attributes, kIdentitiesAttribute));
+}
+
 Result<NbdExportProperties> AccessPolicy::authorize_client(const NbdClientInfo& client, const std::string& volume_name,
                                                            const VolumeAttributes& attributes) const {
   ECVOL_RETURN_IF_ERROR(admit_client(client));
-  bool may_write = true;
-  if (client.identity) {
-    const auto rule = identities.find(*client.identity);
-    const auto has_access = [&](std::vector<std::string> IdentityRule::* patterns, const char* attribute) {
-      return (rule != identities.end() && matches_any_pattern(rule->second.*patterns, volume_name)) ||
-             std::ranges::count(list_attribute_identities(attributes, attribute), *client.identity) != 0;
-    };
-    may_write = has_access(&IdentityRule::volumes, kIdentitiesAttribute);
-    if (!may_write && !has_access(&IdentityRule::read_only_volumes, kReadOnlyIdentitiesAttribute)) {
-      return make_error(ErrorCode::kPermissionDenied, "identity '{}' has no access to volume '{:.128}'",
-                        *client.identity, volume_name);
-    }
+  const bool may_write = has_write_right(client, volume_name, attributes);
+  if (client.identity && !may_write &&
+      !has_access(*this, *client.identity, volume_name, &IdentityRule::read_only_volumes,
+                  list_attribute_identities(attributes, kReadOnlyIdentitiesAttribute))) {
+    return make_error(ErrorCode::kPermissionDenied, "identity '{}' has no access to volume '{:.128}'", *client.identity,
+                      volume_name);
   }
   const VolumePolicy policy = get_volume_policy(volume_name, attributes);
   const bool is_read_only = policy.is_read_only || !may_write;

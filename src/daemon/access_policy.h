@@ -52,6 +52,9 @@ struct AccessPolicy {
   // else the longest pattern.
   VolumePolicy get_volume_policy(const std::string& volume_name, const VolumeAttributes& attributes = {}) const;
   Status admit_client(const NbdClientInfo& client) const;
+  // Whether an admitted client could write to the volume unless that is read-only.
+  bool has_write_right(const NbdClientInfo& client, const std::string& volume_name,
+                       const VolumeAttributes& attributes) const;
   // Only a shared or read-only export supports multiple connections.
   Result<NbdExportProperties> authorize_client(const NbdClientInfo& client, const std::string& volume_name,
                                                const VolumeAttributes& attributes = {}) const;

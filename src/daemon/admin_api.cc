@@ -21,23 +21,12 @@ Task<Status> rename_volume(const AdminDependencies& dependencies, std::string na
   co_return (co_await dependencies.export_provider.load_volume(new_name)).status();
 }
 
-Task<Status> resize_volume(const AdminDependencies& dependencies, std::string name, uint64_t size) {
-  ECVOL_CO_RETURN_IF_ERROR(co_await dependencies.controller.resize_volume(name, size));
-  const Result<std::shared_ptr<ExportedVolume>> volume = co_await dependencies.export_provider.load_volume(name);
-  if (volume.ok()) (*volume)->handle_resize();
-  co_return Status();
-}
-
-Task<Status> set_protection(const AdminDependencies& dependencies, std::string name, bool is_protected) {
-  const auto edit_attributes = [is_protected](VolumeInfo& volume) {
+Task<Status> set_protection(Controller& controller, std::string name, bool is_protected) {
+  return controller.update_volume_attributes(std::move(name), [is_protected](VolumeInfo& volume) {
     volume.attributes.erase(kProtectedAttribute);
     if (is_protected) volume.attributes.emplace(kProtectedAttribute, "");
     return Status();
-  };
-  ECVOL_CO_RETURN_IF_ERROR(co_await dependencies.controller.update_volume_attributes(name, edit_attributes));
-  // The writer rule reads the attribute from the ExportedVolume, also for the connections that are open already.
-  std::ignore = co_await dependencies.export_provider.load_volume(name);
-  co_return Status();
+  });
 }
 
 }  // namespace
@@ -46,6 +35,7 @@ AdminApi::AdminApi(AdminDependencies dependencies)
     : dependencies_(std::move(dependencies)), controller_(dependencies_.controller) {
   add_volume_operations();
   add_client_operations();
+  add_attachment_operations();
   add_disk_operations();
   add_background_operations();
   add_process_operations();
@@ -64,8 +54,12 @@ Result<Json> AdminApi::run_operation(const std::string& name, const std::string&
 
 Result<Json> AdminApi::run_change(const RequestArguments& arguments, Task<Status> task) {
   ECVOL_RETURN_IF_ERROR(run_task(arguments, std::move(task)));
-  dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
+  record_request(arguments);
   return Json{{"is_successful", true}};
+}
+
+void AdminApi::record_request(const RequestArguments& arguments) const {
+  dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
 }
 
 Task<Status> AdminApi::run_when_reachable(std::string address, Task<Status> task) {
@@ -83,8 +77,8 @@ void AdminApi::add_volume_operations() {
                                                 arguments.read_value<uint64_t>("size_bytes"), std::move(attributes)));
   };
   operations_["volume/resize"] = [this](RequestArguments& arguments) {
-    return run_change(arguments, resize_volume(dependencies_, arguments.read_value<std::string>("name"),
-                                               arguments.read_value<uint64_t>("size_bytes")));
+    return run_change(arguments, controller_.resize_volume(arguments.read_value<std::string>("name"),
+                                                           arguments.read_value<uint64_t>("size_bytes")));
   };
   operations_["volume/delete"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.delete_volume(arguments.read_value<std::string>("name")));
@@ -97,7 +91,7 @@ void AdminApi::add_volume_operations() {
     operations_[is_protected ? "volume/protect" : "volume/unprotect"] = [this,
                                                                          is_protected](RequestArguments& arguments) {
       return run_change(arguments,
-                        set_protection(dependencies_, arguments.read_value<std::string>("name"), is_protected));
+                        set_protection(controller_, arguments.read_value<std::string>("name"), is_protected));
     };
   }
   operations_["catalog/restore"] = [this](RequestArguments& arguments) -> Result<Json> {
@@ -133,8 +127,7 @@ void AdminApi::add_volume_operations() {
     const Result<DiscardProgress> progress =
         run_task(arguments, controller_.discard_bad_blocks(volume_name, first_row, choices.at(choice)));
     ECVOL_RETURN_IF_ERROR(progress.status());
-    if (first_row == 0)
-      dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
+    if (first_row == 0) record_request(arguments);
     return Json{{"discarded_row_count", progress->discarded_row_count},
                 {"blocked_row_count", progress->blocked_row_count},
                 {"distrusted_row_count", progress->distrusted_row_count},
@@ -216,7 +209,7 @@ Result<Json> AdminApi::set_pacer_options(RequestArguments& arguments) {
   options.latency_goal = Duration(std::llround(goal_seconds * 1e9));
   if (Json(options) != Json(previous)) {
     ECVOL_RETURN_IF_ERROR(controller_.set_pacer_options(options));
-    dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
+    record_request(arguments);
   }
   return Json(options);
 }

@@ -17,12 +17,12 @@ namespace ecvol {
 // The attributes that the arguments of volume/create and volume/set ask for.
 VolumeAttributes read_volume_settings(RequestArguments& arguments);
 Status check_settings(const VolumeAttributes& settings);
+Json describe_attachment(const Attachment& attachment);
 
 struct AdminDependencies {
   Controller& controller;
   DiskConnector& connector;
   ExportProvider& export_provider;
-  NbdServer& nbd_server;
   EventLog& event_log;
   Executor& executor;  // Awaits the controller's tasks.
   SocketAddress nbd_address;
@@ -45,6 +45,7 @@ class AdminApi {
 
   void add_volume_operations();
   void add_client_operations();
+  void add_attachment_operations();
   void add_disk_operations();
   void add_background_operations();
   void add_process_operations();
@@ -56,6 +57,7 @@ class AdminApi {
   T run_task(const RequestArguments& arguments, Task<T> task);
   // The same for a task that changes the set. Success is recorded in the event log.
   Result<Json> run_change(const RequestArguments& arguments, Task<Status> task);
+  void record_request(const RequestArguments& arguments) const;
   Task<Status> run_when_reachable(std::string address, Task<Status> task);
 
   const AdminDependencies dependencies_;

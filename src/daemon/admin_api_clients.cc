@@ -10,7 +10,7 @@ namespace {
 constexpr std::array kSettingKeys = {kReadOnlyAttribute,          kSingleWriterAttribute, kMaxIopsAttribute,
                                      kMaxBytesPerSecondAttribute, kIdentitiesAttribute,   kReadOnlyIdentitiesAttribute};
 
-// The rest of a volume's attributes is for its writer's record and the holders of its name.
+// The rest of a volume's attributes is for its other settings and the holders of its name.
 constexpr size_t kMaxIdentitiesLength = 1536;
 
 size_t get_identities_length(const VolumeAttributes& attributes) {
@@ -21,13 +21,15 @@ size_t get_identities_length(const VolumeAttributes& attributes) {
   return length;
 }
 
-Json describe_connections(const ExportedVolume& volume) {
+Json describe_connections(const std::vector<VolumeConnection>& volume_connections) {
   Json connections = Json::array();
-  for (const auto& [client, client_name, role] : volume.list_connections()) {
+  for (const auto& [client, client_name, access] : volume_connections) {
+    const char* const role = access.is_writer ? "writer" : "read-write";
     connections.push_back({{"peer_address", client.peer_address},
                            {"identity", client.identity ? Json(*client.identity) : Json()},
                            {"client", client_name},
-                           {"role", role}});
+                           {"attachment", access.attachment_id.empty() ? Json() : Json(access.attachment_id)},
+                           {"role", access.is_read_only ? "read-only" : role}});
   }
   return connections;
 }
@@ -55,8 +57,16 @@ std::string get_tls_mode(const NbdTlsOptions& tls) {
 
 Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
   const VolumePolicy policy = access.get_volume_policy(volume.name, volume.attributes);
+  Json attachments = Json::array();
+  std::set<std::string> hosts;
+  for (const Attachment& attachment : volume.attachments) {
+    attachments.push_back(describe_attachment(attachment));
+    if (attachment.is_active()) hosts.insert(attachment.format_host());
+  }
   Json document = volume;
   document.update({{"identity", volume.identity},
+                   {"attachments", attachments},
+                   {"hosts", hosts},
                    {"is_protected", volume.attributes.contains(kProtectedAttribute)},
                    {"is_read_only", policy.is_read_only},
                    {"is_single_writer", policy.is_single_writer},
@@ -90,25 +100,25 @@ Task<Status> set_volume(ExportProvider& provider, Controller& controller, std::s
     co_return make_error(ErrorCode::kInvalidArgument,
                          "no setting is given for volume {}; `ecvol volume show` prints the current ones", name);
   }
+  const std::shared_ptr<const AccessPolicy> policy = provider.get_policy();
   ECVOL_CO_RETURN_IF_ERROR(co_await controller.update_volume_attributes(name, [&](VolumeInfo& info) {
+    const bool was_shared = !policy->get_volume_policy(info.name, info.attributes).is_single_writer;
     for (const char* key : kSettingKeys) {
       if (is_reset) info.attributes.erase(key);
     }
     const size_t previous_length = get_identities_length(info.attributes);
     for (const auto& [key, value] : settings) info.attributes[key] = value;
+    const size_t active_count = std::ranges::count_if(info.attachments, &Attachment::is_active);
+    if (was_shared && policy->get_volume_policy(info.name, info.attributes).is_single_writer && active_count > 1) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume {0} has {1} active attachments; stop all but one of the clients that `ecvol volume "
+                        "show {0}` lists, or use `ecvol volume evict {0} --attachment ID`",
+                        info.name, active_count);
+    }
     // Release 3.0.0 stored longer lists.
     return get_identities_length(info.attributes) <= previous_length ? Status() : check_settings(info.attributes);
   }));
   co_return (co_await provider.load_volume(name)).status();
-}
-
-Task<Result<std::string>> evict_client(ExportProvider& provider, NbdServer& server, std::string name,
-                                       std::string client_name) {
-  const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(std::move(name));
-  ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  Result<std::string> evicted_name = co_await (*volume)->evict_client(std::move(client_name));
-  co_await server.close_revoked_connections();
-  co_return evicted_name;
 }
 
 Task<Status> readmit_client(ExportProvider& provider, std::string name, std::string client_name) {
@@ -156,13 +166,6 @@ void AdminApi::add_client_operations() {
                       set_volume(provider, controller_, arguments.read_value<std::string>("name"),
                                  read_volume_settings(arguments), arguments.read_value<bool>("reset", false)));
   };
-  operations_["volume/evict"] = [this, &provider](RequestArguments& arguments) -> Result<Json> {
-    const Result<std::string> client_name =
-        run_task(arguments, evict_client(provider, dependencies_.nbd_server, arguments.read_value<std::string>("name"),
-                                         arguments.read_value<std::string>("client", "")));
-    ECVOL_RETURN_IF_ERROR(client_name.status());
-    return Json{{"client", *client_name}};
-  };
   operations_["volume/readmit"] = [this, &provider](RequestArguments& arguments) {
     return run_change(arguments, readmit_client(provider, arguments.read_value<std::string>("name"),
                                                 arguments.read_value<std::string>("client", "")));
@@ -184,21 +187,24 @@ Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
       run_task(arguments, dependencies_.export_provider.load_volume(volume->identity));
   ECVOL_RETURN_IF_ERROR(exported_volume.status());
   const std::shared_ptr<const AccessPolicy> access = dependencies_.export_provider.get_policy();
-  const WriterRecord record = (*exported_volume)->get_writer_record();
+  const std::vector<VolumeConnection> connections = (*exported_volume)->list_connections();
   Json stored_settings = Json::array();
   for (const char* key : kSettingKeys) {
     if (volume->attributes.contains(key)) stored_settings.push_back(key);
   }
   Json document = describe_volume(*access, *volume);
   document.update({{"stored_settings", stored_settings},
-                   {"writer", record.writer.empty() ? Json() : Json(record.writer)},
-                   {"fenced_clients", record.fenced_clients},
                    {"name_holders", list_name_holders(volume->attributes)},
                    {"former_name_holders", volume->former_name_holders},
                    {"listen_address", format_address(dependencies_.nbd_address)},
                    {"tls_mode", get_tls_mode(dependencies_.get_tls_options())},
                    {"identities", describe_identities(*access, *volume)},
-                   {"connections", describe_connections(**exported_volume)}});
+                   {"connections", describe_connections(connections)}});
+  for (Json& attachment : document["attachments"]) {
+    attachment["is_connected"] = std::ranges::any_of(connections, [&](const VolumeConnection& connection) {
+      return attachment["id"] == connection.access.attachment_id;
+    });
+  }
   return document;
 }
 

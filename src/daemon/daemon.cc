@@ -141,17 +141,12 @@ Status Daemon::start_services() {
   engine_options.checksum_cache_reserve = &checksum_cache_reserve_;
   controller_.emplace(engine_options, executors, connector_, configuration_.disks,
                       [this](const Event& event) { handle_event(event); });
+  const auto record_event = [this](const Event& event) { event_log_.record_event(event); };
+  const auto close_revoked_connections = [this] {
+    background_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_revoked_connections());
+  };
   export_provider_.emplace(
-      ExportServices{.controller = *controller_,
-                     .control_executor = *executors.control,
-                     .tasks = background_tasks_,
-                     .record_event = [this](const Event& event) { event_log_.record_event(event); },
-                     .close_revoked_connections =
-                         [this] {
-                           background_tasks_.spawn_on(threads_.get_service_loop(),
-                                                      nbd_server_->close_revoked_connections());
-                         },
-                     .io_timeout = engine_options.io_timeout},
+      ExportServices{{*controller_, *executors.control, record_event, close_revoked_connections}, background_tasks_},
       configuration_.access);
   ECVOL_RETURN_IF_ERROR(create_nbd_server());
   Result<Listener> admin_listener = listen_for_operators(configuration_.socket_path);
@@ -224,7 +219,6 @@ void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_addr
   admin_api_.emplace(AdminDependencies{.controller = *controller_,
                                        .connector = connector_,
                                        .export_provider = *export_provider_,
-                                       .nbd_server = *nbd_server_,
                                        .event_log = event_log_,
                                        .executor = threads_.get_service_loop(),
                                        .nbd_address = nbd_address,
@@ -242,7 +236,8 @@ void Daemon::handle_event(const Event& event) {
   event_log_.record_event(event);
   if (event.effect == EventEffect::kStateChange) check_health();
   if (event.effect == EventEffect::kDeposition) {
-    for (const std::shared_ptr<ExportedVolume>& volume : export_provider_->list_volumes()) volume->handle_deposition();
+    for (const std::shared_ptr<ExportedVolume>& volume : export_provider_->list_volumes())
+      volume->get_access().close_connections();
     background_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_connections());
   }
 }

@@ -1,6 +1,6 @@
 #include "daemon/export_provider.h"
 
-#include "admin/volume_address.h"
+#include "daemon/attachment_operations.h"
 #include "daemon/volume_export.h"
 
 namespace ecvol {
@@ -9,6 +9,10 @@ namespace {
 // A client that retries must not displace the other events.
 constexpr Duration kRefusalLogInterval = 60s;
 constexpr uint64_t kMaxLoggedRefusalCount = 10;
+
+const std::string& get_volume_selector(const ExportName& export_name) {
+  return export_name.identity.empty() ? export_name.name : export_name.identity;
+}
 
 }  // namespace
 
@@ -20,36 +24,47 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::open_export(NbdOpenRequ
   co_return co_await run_on(services_.control_executor, grant_access(std::move(request)));
 }
 
+Task<Result<std::vector<nbd::AttachmentEntry>>> ExportProvider::run_attachment_request(NbdClientInfo client,
+                                                                                       nbd::AttachmentRequest request) {
+  ECVOL_CO_RETURN_IF_ERROR(get_policy()->admit_client(client));
+  co_return co_await run_on(services_.control_executor,
+                            run_agent_request(*this, std::move(client), std::move(request)));
+}
+
+// An identity gets the same refusal whether another tenant's volume exists or not.
+Status ExportProvider::hide_error(const Status& error, const NbdClientInfo& client,
+                                  const ExportName& export_name) const {
+  if (!absl::IsNotFound(error) && !absl::IsDataLoss(error) && !absl::IsPermissionDenied(error)) return error;
+  ECVOL_RETURN_IF_ERROR(get_policy()->authorize_client(client, export_name.name).status());
+  return make_error(ErrorCode::kNotFound, "volume '{:.200}' does not exist",
+                    format_export_name({.name = export_name.name, .identity = export_name.identity}));
+}
+
+Task<Result<ExportProvider::ClientVolume>> ExportProvider::find_client_volume(NbdClientInfo client,
+                                                                              ExportName export_name) {
+  const Result<VolumeInfo> info = co_await services_.controller.get_volume_info(get_volume_selector(export_name));
+  const Result<NbdExportProperties> properties =
+      info.ok() ? get_policy()->authorize_client(client, info->name, info->attributes) : info.status();
+  if (!properties.ok()) co_return hide_error(properties.status(), client, export_name);
+  co_return ClientVolume{store_info(*info), *info, *properties};
+}
+
 Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenRequest request) {
-  const Result<VolumeAddress> address = parse_volume_address(request.name);
-  ECVOL_CO_RETURN_IF_ERROR(address.status());
-  // An identity gets the same refusal whether another tenant's volume exists or not.
-  const auto hide_error = [&](const Status& error) {
-    if (!absl::IsNotFound(error) && !absl::IsDataLoss(error) && !absl::IsPermissionDenied(error)) return error;
-    ECVOL_RETURN_IF_ERROR(get_policy()->authorize_client(request.client, address->name).status());
-    return make_error(ErrorCode::kNotFound, "volume '{:.200}' does not exist",
-                      format_volume_address({.name = address->name, .identity = address->identity}));
-  };
-  Result<std::shared_ptr<Volume>> volume =
-      co_await services_.controller.open_volume(address->identity.empty() ? address->name : address->identity);
-  if (!volume.ok()) co_return hide_error(volume.status());
+  const Result<ExportName> export_name = parse_export_name(request.name);
+  ECVOL_CO_RETURN_IF_ERROR(export_name.status());
+  Result<std::shared_ptr<Volume>> volume = co_await services_.controller.open_volume(get_volume_selector(*export_name));
+  if (!volume.ok()) co_return hide_error(volume.status(), request.client, *export_name);
   Result<std::shared_ptr<ExportedVolume>> exported_volume = co_await read_volume((*volume)->get_identity());
   ECVOL_CO_RETURN_IF_ERROR(exported_volume.status());
   Executor& executor = (*volume)->get_executor();
-  Result<std::shared_ptr<AccessGrant>> grant = (*exported_volume)->add_grant(request.client, *address, executor);
-  if (!grant.ok()) co_return hide_error(grant.status());
+  Result<std::shared_ptr<AccessGrant>> grant = (*exported_volume)->add_grant(request.client, *export_name);
+  if (!grant.ok()) co_return hide_error(grant.status(), request.client, *export_name);
   std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];
   if (!pools) pools = std::make_shared<ExecutorAdmission>();
   ExportedVolume::RequestPath request_path = (*exported_volume)->get_request_path(executor, pools);
   auto volume_export = std::make_shared<VolumeExport>(*volume, *exported_volume, *grant, std::move(request_path));
-  if (request.is_query) co_return volume_export;
-  if (address->is_start_notification) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->handle_guest_start(*grant));
-    co_return volume_export;
-  }
-  if (address->identity.empty())
-    ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->hold_name(*grant, address->name, *std::move(volume)));
-  ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->record_candidate(*grant));
+  if (!request.is_query)
+    ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->open_grant(*grant, *export_name, *std::move(volume)));
   co_return volume_export;
 }
 
@@ -68,7 +83,7 @@ Task<Result<std::vector<std::string>>> ExportProvider::list_exports(NbdClientInf
 void ExportProvider::report_refusal(const NbdClientInfo& client, const Status& reason) {
   // The client retries until a controller serves, and the set's state has events of its own.
   if (reason.code() == ErrorCode::kUnavailable || reason.code() == ErrorCode::kAborted) return;
-  if (reason.code() == ErrorCode::kPermissionDenied) ++refusal_count_;
+  if (absl::IsPermissionDenied(reason) || absl::IsFailedPrecondition(reason)) ++refusal_count_;
   if (get_time() >= refusal_interval_end_) {
     refusal_interval_end_ = get_time() + kRefusalLogInterval;
     interval_refusal_count_ = 0;

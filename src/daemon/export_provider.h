@@ -11,12 +11,21 @@ namespace ecvol {
 // Thread-safe.
 class ExportProvider final : public NbdExportProvider {
  public:
+  struct ClientVolume {
+    std::shared_ptr<ExportedVolume> volume;
+    VolumeInfo info;
+    NbdExportProperties properties;  // What the access policy gives the client.
+  };
+
   ExportProvider(ExportServices services, AccessPolicy policy);
 
   Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override;
   Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) override;
+  Task<Result<std::vector<nbd::AttachmentEntry>>> run_attachment_request(NbdClientInfo client,
+                                                                         nbd::AttachmentRequest request) override;
   void report_refusal(const NbdClientInfo& client, const Status& reason) override;
 
+  Controller& get_controller() const { return services_.controller; }
   std::shared_ptr<const AccessPolicy> get_policy() const;
   // Applies the limits, and revokes each grant that `policy` would no longer give.
   void set_policy(AccessPolicy policy);
@@ -27,12 +36,15 @@ class ExportProvider final : public NbdExportProvider {
   Task<Result<std::shared_ptr<ExportedVolume>>> load_volume(std::string name_or_identity);
   // The same for all volumes, and forgets the deleted ones.
   Task<Status> load_volumes();
+  // Runs on the control executor, and loads the volume too.
+  Task<Result<ClientVolume>> find_client_volume(NbdClientInfo client, ExportName export_name);
   // As last loaded.
   std::vector<std::shared_ptr<ExportedVolume>> list_volumes() const;
 
   uint64_t get_refusal_count() const { return refusal_count_; }
 
  private:
+  Status hide_error(const Status& error, const NbdClientInfo& client, const ExportName& export_name) const;
   // These run on the control executor.
   Task<Result<std::shared_ptr<NbdExport>>> grant_access(NbdOpenRequest request);
   Task<Result<std::shared_ptr<ExportedVolume>>> read_volume(std::string name_or_identity);

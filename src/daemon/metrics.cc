@@ -216,6 +216,13 @@ void add_volume_metrics(MetricSnapshot& metrics, const std::vector<std::shared_p
   }
   metrics.add_family("volume_connections", "Client connections.");
   for (const auto& [name, volume] : volumes) metrics.add_sample(volume->count_connections(), {{"volume", name}});
+  metrics.add_family("volume_attachments", "Stored attachments.");
+  for (const auto& [name, volume] : volumes) {
+    const AttachmentList attachments = volume->get_access().list_attachments();
+    const size_t active_count = std::ranges::count_if(attachments, &Attachment::is_active);
+    metrics.add_sample(active_count, {{"volume", name}, {"state", "active"}});
+    metrics.add_sample(attachments.size() - active_count, {{"volume", name}, {"state", "revoked"}});
+  }
 }
 
 }  // namespace

@@ -20,18 +20,14 @@ class VolumeExport final : public NbdExport {
   Executor& get_executor() const override { return volume_->get_executor(); }
   NbdExportProperties get_properties() const override { return grant_->properties; }
   std::optional<std::string> get_canonical_name() const override { return volume_->get_identity(); }
-  bool is_revoked() const override { return grant_->is_revoked; }
+  bool is_revoked() const override { return grant_->access->is_closed(); }
 
-  std::shared_ptr<RequestOrder> handle_open(PeerTransport& transport) override;
-  void handle_close(NbdCloseCause cause) override;
-  OrderedClient describe_client() const override;
+  std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) override { return request_path_.order; }
+  void handle_close(NbdCloseCause cause) override { close_cause_ = cause; }
   bool is_rate_limited() const override { return request_path_.admission->has_limits(); }
   bool try_admit_request(RequestDemand demand) override;
   Task<Status> wait_for_admission(RequestDemand demand) override;
   void cancel_admission() override;
-  bool has_write_access() const override { return grant_->may_write && !grant_->needs_probe; }
-  Task<Status> acquire_write_access() override;
-  void handle_write_conflict() override { exported_volume_->expect_reconnection(grant_); }
 
   void record_order_wait(Duration duration) override { request_path_.admission->record_delay(duration); }
   void set_arrival_time(TimePoint time) override {
@@ -46,8 +42,6 @@ class VolumeExport final : public NbdExport {
  private:
   template <typename T>
   Task<T> run_request(RequestDemand demand, Task<T> request);
-  Task<Status> run_write(RequestDemand demand, Task<Status> write);
-  Task<Status> run_first_write(Task<Status> write);
   Status check_grant() const;
 
   const std::shared_ptr<Volume> volume_;

@@ -14,6 +14,7 @@
 #include "base/buffer.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "nbd/attachment_option.h"
 
 namespace ecvol {
 
@@ -32,8 +33,6 @@ struct NbdExportProperties {
   bool supports_fast_zero = false;
   // The event loop serves its other connections first.
   bool is_background = false;
-  // The server closes the connection after the handshake.
-  bool is_handshake_only = false;
   // write_bytes() has copied data up to this size when it first suspends, so the server reuses the buffer at once.
   // Such an export must admit every request at once, and have no RequestOrder.
   uint64_t max_immediate_write_size = 0;
@@ -41,7 +40,6 @@ struct NbdExportProperties {
 
 enum class NbdCloseCause : uint8_t {
   kServer,             // The client may connect again.
-  kProxyClose,         // A declared proxy ended it. The client may not know that yet.
   kTimeout,            // The peer stopped answering.
   kClientClose,        // The client closed or reset the connection without NBD_CMD_DISC.
   kDisconnectCommand,  // The client has finished.
@@ -82,7 +80,6 @@ class NbdExport {
   // `transport` is valid between these two calls. The result is null if the export needs no order between connections.
   virtual std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) { return nullptr; }
   virtual void handle_close(NbdCloseCause /*cause*/) {}
-  virtual OrderedClient describe_client() const { return {}; }
 
   // Every request but a flush passes one of these two before it starts. One request that modifies the export and one
   // that does not may wait at a time. The connection is not read while the former waits.
@@ -92,11 +89,6 @@ class NbdExport {
   virtual bool is_rate_limited() const { return false; }
   // The waiting requests will not start, and no other follows, so the waits may end at once.
   virtual void cancel_admission() {}
-  // A write starts only if has_write_access() has returned true, with no suspension since.
-  virtual bool has_write_access() const { return true; }
-  virtual Task<Status> acquire_write_access() { co_return Status(); }
-  // The server is about to close the client's current connection, so that it repeats a write on a new one (C6).
-  virtual void handle_write_conflict() {}
 
   // A request has just waited for other connections, and so have those behind it in the socket.
   virtual void record_order_wait(Duration /*duration*/) {}
@@ -122,9 +114,6 @@ struct NbdClientInfo {
   std::string peer_address;
   bool is_loopback = false;
   bool is_encrypted = false;
-  bool is_proxied = false;  // The connection began with a header of the PROXY protocol.
-  // The client's IP address in that header, unless it is a loopback address. Any peer can claim one.
-  std::string proxied_host;
 };
 
 struct NbdOpenRequest {
@@ -137,11 +126,16 @@ struct NbdOpenRequest {
 class NbdExportProvider {
  public:
   virtual ~NbdExportProvider() = default;
-  // The client receives the error's message. kPermissionDenied is NBD_REP_ERR_POLICY, kUnavailable and kAborted close
-  // the connection (so that the client retries), and all others are NBD_REP_ERR_UNKNOWN.
+  // The client receives the error's message. kPermissionDenied, kFailedPrecondition and kResourceExhausted are
+  // NBD_REP_ERR_POLICY, kUnavailable and kAborted close the connection (so that the client retries), kUnimplemented is
+  // NBD_REP_ERR_UNSUP, and all others are NBD_REP_ERR_UNKNOWN.
   virtual Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) = 0;
   virtual Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) = 0;
-  // For the errors of the two above, failed TLS handshakes, and connections beyond the limit.
+  virtual Task<Result<std::vector<nbd::AttachmentEntry>>> run_attachment_request(NbdClientInfo /*client*/,
+                                                                                 nbd::AttachmentRequest /*request*/) {
+    co_return absl::UnimplementedError("this server has no attachments");
+  }
+  // For the errors of the three above, failed TLS handshakes, and connections beyond the limit.
   virtual void report_refusal(const NbdClientInfo& /*client*/, const Status& /*reason*/) {}
 };
 

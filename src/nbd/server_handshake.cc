@@ -1,10 +1,6 @@
 #include "nbd/server_handshake.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-#include <arpa/inet.h>
-
-#include <algorithm>
 
 #include "nbd/protocol.h"
 
@@ -12,9 +8,6 @@ namespace ecvol::nbd {
 namespace {
 
 constexpr size_t kExportNamePaddingLength = 124;
-// Version 1 of the PROXY protocol. As client flags, these four bytes would be invalid.
-constexpr std::string_view kProxyHeaderPrefix = "PROX";
-constexpr size_t kMaxProxyHeaderLength = 107;
 
 // Runs `task`, which may finish on another executor, and returns to the caller's.
 template <typename T>
@@ -32,16 +25,6 @@ std::string make_protocol_string(std::string_view text) {
     escaped += absl::ascii_isprint(byte) ? std::string(1, byte) : fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
   }
   return escaped.substr(0, kMaxStringLength);
-}
-
-// `header` is "PROXY TCP4 SOURCE DESTINATION PORT PORT". The result is empty unless SOURCE is another host's address.
-std::string parse_proxied_host(const std::string& header) {
-  const std::vector<std::string> fields = absl::StrSplit(header, ' ');
-  in6_addr address{};
-  if (fields.size() < 3 || inet_pton(fields[1] == "TCP6" ? AF_INET6 : AF_INET, fields[2].c_str(), &address) != 1)
-    return "";
-  const std::string host = fields[2].substr(0, fields[2].find('\0'));
-  return host == "::1" || host.starts_with("127.") || host.starts_with("::ffff:127.") ? "" : host;
 }
 
 // Option handlers append their replies to output_, and return an error to end the connection after those are sent.
@@ -69,29 +52,12 @@ class Handshake {
     output_ = encode_messages(Greeting{.flags = kSupportedFlags});
     ECVOL_CO_RETURN_IF_ERROR(co_await send_output());
     ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(client_flags_), options_.deadline));
-    if (std::ranges::equal(view_bytes(client_flags_), kProxyHeaderPrefix)) {
-      ECVOL_CO_RETURN_IF_ERROR(co_await receive_proxy_header());
-      ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(client_flags_), options_.deadline));
-    }
     if ((client_flags_ & ~uint32_t{kSupportedFlags}) != 0) {
       co_return make_error(ErrorCode::kInvalidArgument, "unknown client flags {:#x}", uint32_t{client_flags_});
     }
     if (!options_.is_tls_required || can_start_tls()) co_return Status();
     co_return report_refusal(
         {ErrorCode::kPermissionDenied, "TLS is required, but the client lacks the fixed newstyle handshake"});
-  }
-
-  Task<Status> receive_proxy_header() {
-    for (std::string header(kProxyHeaderPrefix); header.size() < kMaxProxyHeaderLength;) {
-      uint8_t byte = 0;
-      ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all({&byte, 1}, options_.deadline));
-      header += static_cast<char>(byte);
-      if (byte != '\n') continue;
-      session_.client.is_proxied = true;
-      session_.client.proxied_host = parse_proxied_host(header);
-      co_return Status();
-    }
-    co_return make_error(ErrorCode::kInvalidArgument, "the PROXY header exceeds {} bytes", kMaxProxyHeaderLength);
   }
 
   Status report_refusal(Status reason) const {
@@ -133,6 +99,9 @@ class Handshake {
   Status add_provider_error(const Status& error) {
     if (error.code() == ErrorCode::kUnavailable || error.code() == ErrorCode::kAborted) return error;
     const std::string message = make_protocol_string(get_message(error));
+    if (absl::IsUnimplemented(error)) return add_final_reply(kRepErrUnsup, message);
+    if (absl::IsFailedPrecondition(error) || absl::IsResourceExhausted(error))
+      return add_final_reply(kRepErrPolicy, message);
     if (error.code() != ErrorCode::kPermissionDenied) return add_final_reply(kRepErrUnknown, message);
     // Only an identity can give this client access, so the export is TLS-only. NBD_OPT_LIST must not get that reply.
     const bool needs_tls = can_start_tls() && !channel_.is_encrypted() && option_ != kOptList;
@@ -151,7 +120,8 @@ class Handshake {
       if (option_ == kOptExportName) co_return reason;
       co_return add_final_reply(kRepErrTlsReqd, "this server requires TLS");
     }
-    const bool takes_no_data = option_ == kOptList || option_ == kOptStartTls || option_ == kOptStructuredReply;
+    const bool takes_no_data =
+        option_ == kOptList || option_ == kOptStartTls || option_ == kOptStructuredReply || option_ == kOptProbes;
     if (takes_no_data && !data_.empty()) co_return add_final_reply(kRepErrInvalid, "this option takes no data");
     switch (option_) {
       case kOptExportName:
@@ -172,6 +142,11 @@ class Handshake {
       case kOptListMetaContext:
       case kOptSetMetaContext:
         co_return handle_meta_context();
+      case kOptAttachment:
+        co_return co_await handle_attachment_request();
+      case kOptProbes:
+        session_.answers_probes = true;
+        co_return add_final_reply(kRepAck);
       default:
         co_return add_final_reply(kRepErrUnsup, fmt::format("option {} is not supported", option_));
     }
@@ -182,6 +157,17 @@ class Handshake {
         co_await await_and_return(options_.provider->list_exports(session_.client));
     if (!names.ok()) co_return add_provider_error(report_refusal(names.status()));
     for (const std::string& name : *names) add_reply(kRepServer, encode_string(name));
+    co_return add_final_reply(kRepAck);
+  }
+
+  Task<Status> handle_attachment_request() {
+    Result<AttachmentRequest> request = decode_attachment_request(data_);
+    if (!request.ok()) co_return add_final_reply(kRepErrInvalid, make_protocol_string(get_message(request.status())));
+    ECVOL_CO_RETURN_IF_ERROR(check_client_waiting());
+    const Result<std::vector<AttachmentEntry>> entries =
+        co_await await_and_return(options_.provider->run_attachment_request(session_.client, *std::move(request)));
+    if (!entries.ok()) co_return add_provider_error(report_refusal(entries.status()));
+    for (const AttachmentEntry& entry : *entries) add_reply(kRepAttachment, encode_attachment_entry(entry));
     co_return add_final_reply(kRepAck);
   }
 
@@ -196,7 +182,7 @@ class Handshake {
     session_.client.identity = std::move(*identity);
     session_.client.is_encrypted = true;
     // Nothing that was negotiated in plain text may carry over.
-    session_.uses_structured_replies = false;
+    session_.uses_structured_replies = session_.answers_probes = false;
     allocation_export_name_.reset();
     co_return Status();
   }
@@ -259,9 +245,13 @@ class Handshake {
     co_return add_final_reply(kRepAck);
   }
 
+  // An option can have effects, such as a reservation, which a client that has given up no longer expects.
+  Status check_client_waiting() const {
+    return channel_.poll_peer_closed() ? absl::UnavailableError("the client closed the connection") : Status();
+  }
+
   Task<Result<std::shared_ptr<NbdExport>>> open_export(std::string name) {
-    // Opening can have effects, such as a reservation, which a client that has given up no longer expects.
-    if (channel_.poll_peer_closed()) co_return Status(ErrorCode::kUnavailable, "the client closed the connection");
+    ECVOL_CO_RETURN_IF_ERROR(check_client_waiting());
     Result<std::shared_ptr<NbdExport>> handle = co_await await_and_return(options_.provider->open_export(
         {.name = std::move(name), .client = session_.client, .is_query = option_ == kOptInfo}));
     if (!handle.ok()) co_return report_refusal(handle.status());

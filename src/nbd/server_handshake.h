@@ -13,6 +13,7 @@ struct Session {
   NbdClientInfo client;
   bool uses_structured_replies = false;
   bool has_allocation_context = false;
+  bool answers_probes = false;  // By kOptProbes.
   // The end of the handshake, which the transmission phase sends: the client can send no request before that exists.
   std::string final_reply;
 };

@@ -187,9 +187,8 @@ void ServerRequest::append_chunk_header(OutputQueue& output, uint16_t type, size
 Bytes ServerRequest::get_reply_prefix(const Session& session) {
   static const StructuredReplyHeader structured_header;
   static const SimpleReplyHeader simple_header;
-  static_assert(PeerTransport::kProbeCapacity == sizeof(structured_header.magic) + sizeof(structured_header.flags));
   return (session.uses_structured_replies ? view_bytes(structured_header) : view_bytes(simple_header))
-      .first(PeerTransport::kProbeCapacity);
+      .first(sizeof(structured_header.magic) + sizeof(structured_header.flags));
 }
 
 void ServerRequest::append_reply(OutputQueue& output, size_t prefix_length) {

@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kRequestTurnCost = 512;
 // Nobody serves during a drain, and a client repeats the requests whose replies it misses.
 constexpr Duration kDrainReplyTimeout = 250ms;
-// Clients that write the same blocks may reconnect a hundred times a second.
-constexpr Duration kConflictLogInterval = 1s;
 // A reply that takes longer frees its memory in steps of this size. That costs page faults at the buffer's next use.
 constexpr Duration kSlowReplyTime = 250ms;
 constexpr uint64_t kMinReleasedBytes = 128 * kKiB;
@@ -50,13 +48,12 @@ Transmission::Transmission(Channel& channel, const Session& session, Transmissio
 
 Task<> Transmission::run() {
   if (std::shared_ptr<RequestOrder> order = session_.export_handle->handle_open(*this)) {
-    order_.emplace(std::move(order), static_cast<PeerTransport&>(*this), session_.export_handle->describe_client());
+    order_.emplace(std::move(order), static_cast<PeerTransport&>(*this));
     channel_.enable_frequent_keepalives();
   }
   if (!is_closed_) output_.append_bytes(make_iovec(view_bytes(session_.final_reply)));
   // Attaching makes the loop report the socket's current state.
   if (!is_closed_ && !channel_.attach().ok()) close();
-  if (session_.export_handle->get_properties().is_handshake_only) stop_receiving();
   co_await finished_.wait_until([this] { return is_closed_ && running_operation_count_ == 0; });
   session_.export_handle->handle_close(close_cause_);
 }
@@ -82,15 +79,13 @@ void Transmission::discard_waiting_reads() {
 void Transmission::close() {
   if (is_closed_) return;
   const bool is_lost = channel_.has_peer_closed() || !channel_.is_open();
-  // HAProxy resets the connection right after it has forwarded the command.
+  // A client that exits with unread replies resets the connection right after the command.
   if (is_lost && is_receiving_ && has_queued_disconnect_command()) close_cause_ = NbdCloseCause::kDisconnectCommand;
   stop_receiving();
   abandon_pending_requests();
   is_closed_ = true;
-  if (is_lost && close_cause_ == NbdCloseCause::kServer) {
-    close_cause_ = session_.client.is_proxied ? NbdCloseCause::kProxyClose : NbdCloseCause::kClientClose;
-    if (channel_.is_peer_unreachable()) close_cause_ = NbdCloseCause::kTimeout;
-  }
+  if (is_lost && close_cause_ == NbdCloseCause::kServer)
+    close_cause_ = channel_.is_peer_unreachable() ? NbdCloseCause::kTimeout : NbdCloseCause::kClientClose;
   channel_.close();
   release_backlog_memory();
   output_.clear();
@@ -156,39 +151,40 @@ void Transmission::check_peer_closed() {
 
 bool Transmission::has_queued_disconnect_command() {
   channel_.buffer_input(channel_.query_input_capacity());
-  return find_input_end() == InputEnd::kDisconnectCommand;
+  return scan_buffered_input();
 }
 
-// The buffered input continues the header or the payload that is being received.
-Transmission::InputEnd Transmission::find_input_end() const {
+bool Transmission::poll_peer_closed() {
+  if (is_closed_) return true;
+  return channel_.poll_peer_closed() && close_cause_ != NbdCloseCause::kDisconnectCommand &&
+         !(is_receiving_ && has_queued_disconnect_command());
+}
+
+// Takes the answers to probes from the buffered input, which continues the header or the payload that is being
+// received. Returns whether that input has NBD_CMD_DISC.
+bool Transmission::scan_buffered_input() {
   Bytes input = channel_.get_buffered_input();
   RequestHeader header = header_;
   size_t header_offset = incoming_request_ == nullptr ? received_length_ : 0;
   size_t payload_length = incoming_request_ == nullptr ? 0 : incoming_request_->get_payload_length() - received_length_;
   while (true) {
     const MutableBytes missing_bytes = view_mutable_bytes(header).subspan(std::exchange(header_offset, 0));
-    if (payload_length == input.size() && missing_bytes.size() == sizeof(header)) return InputEnd::kAfterRequest;
-    if (payload_length + missing_bytes.size() > input.size()) return InputEnd::kWithinRequest;
+    if (payload_length + missing_bytes.size() > input.size()) return false;
     std::ranges::copy(input.subspan(payload_length, missing_bytes.size()), missing_bytes.begin());
     input = input.subspan(payload_length + missing_bytes.size());
-    if (header.magic != kRequestMagic) return InputEnd::kAfterRequest;
-    if (header.get_command() == Command::kDisconnect) return InputEnd::kDisconnectCommand;
+    if (header.magic != kRequestMagic) return false;
+    if (header.get_command() == Command::kDisconnect) return true;
+    probes_.try_take_answer(header);
     payload_length = header.get_command() == Command::kWrite ? uint32_t{header.length} : 0;
   }
 }
 
-bool Transmission::is_input_complete(bool may_buffer) {
-  if (may_buffer && channel_.has_unbuffered_input()) {
-    const size_t capacity = channel_.query_input_capacity();
-    if (capacity > backlog_bytes_ &&
-        context_.backlog_budget.try_acquire(session_.export_name, capacity - backlog_bytes_)) {
-      backlog_bytes_ = capacity;
-    }
-    channel_.buffer_input(backlog_bytes_);
-  }
-  // A sender's socket buffer is far smaller than this.
-  if (channel_.get_buffered_input().size() == kNbdMaxPayloadSize) return true;
-  return !channel_.has_unbuffered_input() && find_input_end() != InputEnd::kWithinRequest;
+void Transmission::buffer_backlog() {
+  if (!channel_.has_unbuffered_input()) return;
+  const size_t capacity = channel_.query_input_capacity();
+  if (capacity > backlog_bytes_ && context_.backlog_budget.try_acquire(session_.export_name, capacity - backlog_bytes_))
+    backlog_bytes_ = capacity;
+  channel_.buffer_input(backlog_bytes_);
 }
 
 void Transmission::release_backlog_memory() {
@@ -241,8 +237,7 @@ void Transmission::receive_header() {
   } else if (header_.get_command() == Command::kDisconnect) {
     close_cause_ = NbdCloseCause::kDisconnectCommand;
     stop_receiving();
-  } else {
-    last_cookie_ = header_.cookie;
+  } else if (!probes_.try_take_answer(header_)) {
     incoming_request_ = std::make_unique<Request>(header_, session_, !channel_.is_encrypted());
     incoming_request_->arrival_time = input_stall_time_.value_or(get_time());
     read_ahead_length_ = choose_read_ahead_length(incoming_request_->get_payload_length(), sizeof(header_));
@@ -381,7 +376,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
                              session_.export_handle->try_admit_request(request->get_demand());
     const bool is_ordered = has_range && order_;
     Status status;
-    if (!is_admitted || needs_write_access(range) || (is_ordered && !order_->can_start(range)))
+    if (!is_admitted || (is_ordered && !order_->can_start(range)))
       status = co_await wait_for_start(*request, is_admitted);
     if (status.ok()) {
       if (is_ordered) order_->start_request(request->order, range);
@@ -414,7 +409,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
 }
 
 void Transmission::append_reply(std::unique_ptr<Request> request) {
-  request->append_reply(output_, std::exchange(probe_length_, 0));
+  request->append_reply(output_, probes_.take_prefix_length());
   request->output_end_position = output_.get_end_position();
   if (request->shared_bytes > 0) request->reply_time = get_time();
   replying_requests_.push_back(std::move(request));
@@ -425,43 +420,17 @@ void Transmission::append_read_replies() {
     append_reply(take_front(finished_reads_));
 }
 
-bool Transmission::needs_write_access(RequestRange range) const {
-  return range.is_write && range.begin != range.end && !session_.export_handle->has_write_access();
-}
-
 Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitted_by_export) {
   get_direction(request).is_start_pending = true;
   if (!request.is_read()) read_ahead_length_ = std::min(read_ahead_length_, kShortReadAheadLength);
   Status status;
   if (!is_admitted_by_export) status = co_await session_.export_handle->wait_for_admission(request.get_demand());
-  bool is_startable = true;
   const TimePoint admission_time = get_time();
-  // The connection's rights may change during each wait.
-  while (status.ok() && !is_abandoned_) {
-    if (needs_write_access(request.get_range())) status = co_await session_.export_handle->acquire_write_access();
-    if (status.ok() && order_)
-      is_startable = co_await order_->wait_until_startable(request.get_range(), get_time() + options_.transfer_timeout);
-    if (!is_startable || !needs_write_access(request.get_range())) break;
-  }
-  session_.export_handle->record_order_wait(get_time() - admission_time);
-  if (!is_startable) {
-    thread_local TimePoint next_conflict_log_time;
-    if (order_->is_replaced() && !is_abandoned_) {
-      get_connection_log()->info(
-          "closing the NBD connection of {} at a write, because client {} has opened another one; programs that run "
-          "together need different labels",
-          session_.client.peer_address, session_.export_handle->describe_client().name);
-    } else if (order_->needs_new_connection(request.get_range()) && !is_abandoned_ &&
-               get_time() >= next_conflict_log_time) {
-      next_conflict_log_time = get_time() + kConflictLogInterval;
-      get_connection_log()->info(
-          "closing the NBD connection of {} at a write, because another connection has written to that range; "
-          "connections that write the same blocks must reconnect by themselves, or reach a --shared volume directly",
-          session_.client.peer_address);
-    }
-    if (!order_->is_replaced() && !is_abandoned_) session_.export_handle->handle_write_conflict();
+  if (status.ok() && !is_abandoned_ && order_ &&
+      !co_await order_->wait_until_startable(request.get_range(), admission_time + options_.transfer_timeout)) {
     is_abandoned_ = true;
   }
+  session_.export_handle->record_order_wait(get_time() - admission_time);
   get_direction(request).is_start_pending = false;
   if (is_abandoned_) co_return Status(ErrorCode::kAborted, "the connection ended before the request could start");
   loop_.schedule_batch(*this);
@@ -476,16 +445,24 @@ void Transmission::abandon_pending_requests() {
   if (order_) order_->cancel_wait();
 }
 
-// The probe is the next byte of whichever reply comes next. Output that is already queued serves the same purpose.
+uint64_t Transmission::query_acknowledged_position() {
+  // The connection is not read while a write waits, and the answer follows the requests behind that write.
+  if (probes_.is_awaiting_answer() && writes_.is_start_pending && is_receiving_) {
+    buffer_backlog();
+    scan_buffered_input();
+  }
+  return probes_.query_acknowledged_position();
+}
+
 bool Transmission::send_probe() {
-  const Bytes prefix = ServerRequest::get_reply_prefix(session_);
-  if (is_closed_ || !output_.is_empty() || channel_.has_unsent_ciphertext()) return !is_closed_;
-  // One running operation is the write that asks for the probe.
-  if (probe_length_ == prefix.size()) return running_operation_count_ > 1;
-  output_.append_bytes(make_iovec(prefix.subspan(probe_length_++, 1)));
-  output_.send_to(channel_, 1);
+  if (is_closed_) return false;
   loop_.schedule_batch(*this);
-  return true;
+  // One running operation is the write that asks for the probe. The reply of any other can serve as one.
+  return probes_.try_send_probe() || running_operation_count_ > 1;
+}
+
+void Transmission::send_early_probe() {
+  if (session_.answers_probes && !probes_.is_awaiting_answer()) send_probe();
 }
 
 void Transmission::send_replies() {

@@ -6,6 +6,7 @@
 
 #include "base/notifier.h"
 #include "nbd/memory_budget.h"
+#include "nbd/probe_sender.h"
 #include "nbd/server.h"
 #include "nbd/server_request.h"
 
@@ -65,7 +66,6 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   };
   using RequestQueue = std::deque<std::unique_ptr<Request>>;
 
-  enum class InputEnd : uint8_t { kWithinRequest, kAfterRequest, kDisconnectCommand };
   // The payload and the reply that were in transfer at `start_time`, and the bytes moved until the last check.
   struct TransferProgress {
     TimePoint start_time;
@@ -78,26 +78,20 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
 
   void handle_events(uint32_t events) override;
   void process_batch() override;
-  uint64_t get_sent_position() const override { return channel_.get_sent_position(); }
-  uint64_t query_acknowledged_position() override { return channel_.query_acknowledged_position(); }
+  uint64_t get_sent_position() const override { return probes_.get_sent_position(); }
+  uint64_t query_acknowledged_position() override;
   bool send_probe() override;
-  Duration query_silence() const override { return is_closed_ ? Duration::max() : channel_.query_silence(); }
-  bool is_input_complete(bool may_buffer) override;
-  bool has_unstarted_write() const override {
-    return writes_.is_start_pending || (incoming_request_ != nullptr && !incoming_request_->is_read());
-  }
-  uint64_t get_last_cookie() const override { return last_cookie_; }
-  void allow_reconnection() override { order_->allow_reconnection(); }
-  Task<bool> confirm_claim() override { return order_->confirm_claim(get_time() + options_.transfer_timeout); }
+  void send_early_probe() override;
+  bool poll_peer_closed() override;
   void finish_turn();
   void stop_receiving();
   void cancel_memory_wait(Direction& direction);
   void discard_waiting_reads();
   void abandon_pending_requests();
-  bool needs_write_access(RequestRange range) const;
   void check_peer_closed();
   bool has_queued_disconnect_command();
-  InputEnd find_input_end() const;
+  bool scan_buffered_input();
+  void buffer_backlog();
   void release_backlog_memory();
 
   size_t get_turn_size() const {
@@ -153,7 +147,6 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   std::optional<OrderedConnection> order_;
 
   RequestHeader header_;
-  uint64_t last_cookie_ = 0;
   std::unique_ptr<Request> incoming_request_;  // Its header is complete, and it has not started.
   uint64_t payload_byte_count_ = 0;            // Received in total.
   size_t received_length_ = 0;                 // Of the header or of the payload.
@@ -176,7 +169,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   OutputQueue output_;
   RequestQueue finished_reads_;  // Their replies are not in output_ yet, so that others can overtake them.
   RequestQueue replying_requests_;
-  size_t probe_length_ = 0;  // Of the next reply.
+  ProbeSender probes_{channel_, output_, session_};
   std::optional<TimerId> transfer_timer_;
   TransferProgress transfer_;
   std::optional<TimerId> drain_timer_;

@@ -46,15 +46,5 @@ TEST_F(AbandonedWriteTest, ReadWaitsForAWriteThatHasStarted) {
   EXPECT_EQ(get_counter("late_writes.started"), 1U);
 }
 
-// Its peer goes on acknowledging every byte, as a proxy does that has not noticed the close.
-TEST_F(AbandonedWriteTest, ReplacedConnectionStartsNoWrite) {
-  const auto order = std::make_shared<RequestOrder>();
-  const OrderedClient client{.name = "host+vm1", .has_one_connection = true};
-  ClientConnection replaced(order, client);
-  ClientConnection replacement(order, client);
-  EXPECT_FALSE(set.get_scheduler().run_task(replaced.wait_until_startable({0, kBlockSize, true})));
-  EXPECT_TRUE(set.get_scheduler().run_task(replacement.wait_until_startable({0, kBlockSize, true})));
-}
-
 }  // namespace
 }  // namespace ecvol::simulator

@@ -8,8 +8,7 @@ namespace ecvol::simulator {
 // Its client acknowledges every byte at once, until it closes its socket.
 class ClientConnection final : private PeerTransport {
  public:
-  explicit ClientConnection(std::shared_ptr<RequestOrder> order, OrderedClient client = {})
-      : connection_(std::move(order), *this, std::move(client)) {}
+  explicit ClientConnection(std::shared_ptr<RequestOrder> order) : connection_(std::move(order), *this) {}
 
   // Returns false if the request must never start.
   Task<bool> wait_until_startable(RequestRange range) {
@@ -42,7 +41,6 @@ class ClientConnection final : private PeerTransport {
     if (++sent_position_ > end_position_) connection_.cancel_wait();
     return true;
   }
-  bool is_input_complete(bool /*may_buffer*/) override { return true; }
 
   OrderedConnection connection_;
   uint64_t sent_position_ = 0;

@@ -8,11 +8,12 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "engine/catalog/writer_upgrade.h"
 
 namespace ecvol {
 namespace {
 
-// A client's connection closes a moment after its program exits.
+// A client's connection closes and its attachment ends a moment after its program exits.
 constexpr Duration kCloseGrace = 500ms;
 // Bytes per member. Nobody serves during a drain, so it leaves more zeroing than this to the next controller.
 constexpr uint64_t kMaxDrainedZeroSize = kGiB;
@@ -124,6 +125,8 @@ void Catalog::add_entry(VolumeEntry volume) {
   const size_t rotation = journal_space_.get_region_state().rotates_lanes ? (volume.id - 1) / volume_lanes_.size() : 0;
   const size_t lane_index = (volume.id + rotation) % volume_lanes_.size();
   const VolumeLane& lane = volume_lanes_[lane_index];
+  // The store keeps the old form until the entry changes, because the new one may not fit its block.
+  convert_writer_record(volume);
   volume_ids_[volume.name] = volume.id;
   Entry& entry = entries_[volume.id];
   entry.state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, zeroing_queues_[lane_index],
@@ -177,6 +180,7 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .open_count = *entry.open_count,
           .identity = get_identity(volume),
           .attributes = volume.attributes,
+          .attachments = volume.attachments,
           .former_name_holders = std::move(former_name_holders),
           .has_unknown_former_holders = totals_.is_damaged && store_.is_header_lost(),
           .retired_name_holders = std::move(retired_name_holders)};
@@ -306,7 +310,7 @@ Task<> Catalog::commit_volume(VolumeEntry volume) {
 
 void Catalog::retire_name(VolumeEntry& volume) {
   std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
-  retire_name_holders(volume.name, volume.id, volume.attributes, holders);
+  retire_name_holders(volume.name, volume.id, volume.attributes, volume.attachments, holders);
   store_.set_former_name_holders(std::move(holders));
 }
 
@@ -319,8 +323,8 @@ Task<Status> Catalog::rename_volume(std::string name, std::string new_name) {
   if (volume_ids_.contains(new_name))
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(new_name));
   VolumeEntry volume = (*entry)->volume;
-  ECVOL_CO_RETURN_IF_ERROR(
-      check_name_retirement(volume.name, volume.id, volume.attributes, store_.get_former_name_holders()));
+  ECVOL_CO_RETURN_IF_ERROR(check_name_retirement(volume.name, volume.id, volume.attributes, volume.attachments,
+                                                 store_.get_former_name_holders()));
   retire_name(volume);
   volume.name = std::move(new_name);
   co_return co_await change_volume(std::move(volume), 0, deadline);
@@ -353,15 +357,17 @@ Task<> Catalog::commit_attribute_updates() {
   for (size_t index = 0; index < updates.size(); ++index)
     updates[index]->result = abort_status == results.end() ? results[index] : *abort_status;
   if (abort_status != results.end()) co_return;
-  for (auto& [volume_id, attributes] : batch) entries_.at(volume_id).volume.attributes = std::move(attributes);
+  for (auto& [volume_id, volume] : batch) entries_.at(volume_id).volume = std::move(volume);
 }
 
 Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeBatch& batch) {
   const Result<Entry*> entry = find_entry(update.name);
   if (!entry.ok()) co_return entry.status();
-  VolumeEntry volume = (*entry)->volume;
+  const auto batch_entry = batch.find((*entry)->volume.id);
+  VolumeEntry volume = batch_entry == batch.end() ? (*entry)->volume : batch_entry->second;
   VolumeInfo info = describe_entry(**entry);
-  if (batch.contains(volume.id)) info.attributes = volume.attributes = batch.at(volume.id);
+  info.attributes = volume.attributes;
+  info.attachments = volume.attachments;
   ECVOL_CO_RETURN_IF_ERROR(update.editor(info));
   std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
   const size_t removed_count = std::erase_if(holders, [&](const FormerNameHolder& holder) {
@@ -369,15 +375,17 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeB
       return std::ranges::count(info.retired_name_holders, std::pair(holder.name, holder.client_name)) == 0;
     return holder.name == volume.name && std::ranges::count(info.former_name_holders, holder.client_name) == 0;
   });
-  if (info.attributes == volume.attributes && removed_count == 0) co_return Status{};
+  if (info.attributes == volume.attributes && info.attachments == volume.attachments && removed_count == 0)
+    co_return Status{};
   volume.attributes = std::move(info.attributes);
+  volume.attachments = std::move(info.attachments);
   if (totals_.is_damaged && (removed_count != 0 || !store_.stays_in_intact_row(volume))) {
     co_return make_error(ErrorCode::kDataLoss, "the catalog is damaged, so volume {} cannot be changed",
                          quote_name(volume.name));
   }
   ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
   store_.set_former_name_holders(std::move(holders));
-  batch[volume.id] = volume.attributes;
+  batch[volume.id] = volume;
   const bool is_committed = co_await store_.store_volume(std::move(volume));
   co_return is_committed ? Status() : absl::AbortedError("the controller is no longer active");
 }
@@ -415,12 +423,15 @@ Task<Status> Catalog::delete_volume(std::string name) {
       co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is protected from deletion", quote_name(name));
     }
     const uint32_t open_count = *(*entry)->open_count;
-    if (open_count == 0) {
-      const VolumeEntry& volume = (*entry)->volume;
-      ECVOL_CO_RETURN_IF_ERROR(
-          check_name_retirement(volume.name, volume.id, volume.attributes, store_.get_former_name_holders()));
+    const VolumeEntry& volume = (*entry)->volume;
+    const auto attachment = std::ranges::find_if(volume.attachments, &Attachment::is_active);
+    if (open_count == 0 && attachment == volume.attachments.end()) {
+      ECVOL_CO_RETURN_IF_ERROR(check_name_retirement(volume.name, volume.id, volume.attributes, volume.attachments,
+                                                     store_.get_former_name_holders()));
       co_return co_await apply_change(run_deletion(**entry), deadline);
     }
+    if (get_time() >= close_deadline && attachment != volume.attachments.end())
+      co_return make_attached_error(volume.name, *attachment);
     if (get_time() >= close_deadline) {
       co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is in use by {} connections", quote_name(name),
                            open_count);

@@ -80,7 +80,7 @@ class Catalog {
     AttributeEditor editor;
     std::optional<Status> result;  // Set when its batch is committed.
   };
-  using AttributeBatch = std::map<uint32_t, VolumeAttributes>;  // The new attributes, by volume id.
+  using AttributeBatch = std::map<uint32_t, VolumeEntry>;  // The new entries, by volume id.
 
   void add_entry(VolumeEntry volume);
   std::string get_identity(const VolumeEntry& volume) const {

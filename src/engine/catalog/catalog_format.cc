@@ -1,6 +1,9 @@
 #include "engine/catalog/catalog_format.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -55,6 +58,86 @@ struct StoredEntry {
   }
 };
 
+// The volume table has 254 bytes for each volume, so ids in lower-case hexadecimal are stored as bytes, after a marker.
+constexpr char kHexadecimalMarker = 1;
+constexpr char kUuidMarker = 2;
+constexpr size_t kUuidSize = 16;
+
+std::string unpack_text(const std::string& packed) {
+  if (!packed.starts_with(kHexadecimalMarker) && !packed.starts_with(kUuidMarker)) return packed;
+  std::string text = absl::BytesToHexString(packed.substr(1));
+  if (packed.front() == kUuidMarker && packed.size() == 1 + kUuidSize) {
+    for (const size_t index : {8, 13, 18, 23}) text.insert(index, "-");
+  }
+  return text;
+}
+
+std::string pack_text(const std::string& text) {
+  const std::string digits = absl::StrReplaceAll(text, {{"-", ""}});
+  if (digits.empty() || !std::ranges::all_of(digits, absl::ascii_isxdigit)) return text;
+  const std::string packed = (digits == text ? kHexadecimalMarker : kUuidMarker) + absl::HexStringToBytes(digits);
+  return unpack_text(packed) == text ? packed : text;
+}
+
+// Visits `text` in its packed form.
+template <typename String>
+struct PackedText {
+  static void visit_fields(auto& self, auto& archive) {
+    std::string packed = pack_text(self.text);
+    archive(packed);
+    if constexpr (!std::is_const_v<String>) self.text = unpack_text(packed);
+  }
+
+  String& text;
+};
+
+struct StoredAttachment : Attachment {
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    PackedText packed_id{self.id};
+    PackedText machine_id{self.process.machine_id};
+    PackedText boot_id{self.process.boot_id};
+    PackedText packed_guest{self.guest};
+    archive.visit_required(1, packed_id, self.state);
+    archive.visit_required(2, self.process.host_name, machine_id, boot_id, self.process.pid, self.process.start_time);
+    archive.visit_required(3, packed_guest);
+    archive.visit_required(4, self.addresses);
+    archive.visit_required(5, self.is_name_holder);
+  }
+};
+
+// Follows the entries of a table block, after its volume's id. Earlier format versions have only zeros there.
+struct EntryExtension {
+  static void visit_tagged_fields(auto& self, auto& archive) { archive.visit_required(1, self.attachments); }
+
+  std::vector<StoredAttachment> attachments;
+};
+
+void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
+  if (entry.attachments.empty()) return;
+  EntryExtension extension;
+  for (const Attachment& attachment : entry.attachments) extension.attachments.push_back({attachment});
+  encoder(entry.id, extension);
+}
+
+// Consumes the rest of the block.
+bool decode_extensions(Decoder& decoder, VolumeTableBlock& entries) {
+  while (decoder.is_ok() && !decoder.is_at_end()) {
+    uint32_t volume_id = 0;
+    decoder(volume_id);
+    if (volume_id == 0) continue;
+    EntryExtension extension;
+    decoder(extension);
+    const auto entry = std::ranges::find(entries, volume_id, &VolumeEntry::id);
+    if (entry == entries.end()) return false;
+    for (const Attachment& attachment : extension.attachments) {
+      if (attachment.id.empty() || (!attachment.is_active() && attachment.state != AttachmentState::kRevoked))
+        return false;
+      entry->attachments.push_back(attachment);
+    }
+  }
+  return decoder.is_ok();
+}
+
 std::vector<StoredAttribute> to_stored(const VolumeAttributes& attributes) {
   std::vector<StoredAttribute> stored;
   for (const auto& [key, value] : attributes) stored.push_back({key, value});
@@ -104,7 +187,10 @@ std::vector<uint8_t> encode_body(const CatalogHeader& header) {
 std::vector<uint8_t> encode_body(const VolumeTableBlock& entries) {
   std::vector<StoredEntry> stored;
   for (const VolumeEntry& entry : entries) stored.push_back(to_stored(entry));
-  return encode_value(stored);
+  Encoder encoder;
+  encoder(stored);
+  for (const VolumeEntry& entry : entries) encode_extension(entry, encoder);
+  return std::move(encoder.get_bytes());
 }
 
 std::vector<uint8_t> encode_body(const ExtentMapBlock& owners) {
@@ -131,7 +217,9 @@ std::optional<CatalogBlock> decode_header(Bytes body, bool has_block_header) {
 
 std::optional<CatalogBlock> decode_volume_table(Bytes body, bool has_block_header, const Layout& layout) {
   std::vector<StoredEntry> stored;
-  if (has_block_header && !decode_padded_value(body, stored, 2)) return std::nullopt;
+  Decoder decoder(body);
+  if (has_block_header) decoder(stored);
+  if (!decoder.is_ok()) return std::nullopt;
   for (size_t offset = 0; !has_block_header && offset < kBlockSize; offset += kVolumeEntrySize) {
     if (!decode_padded_value(body.subspan(offset, kVolumeEntrySize), stored.emplace_back(), 1)) return std::nullopt;
     if (stored.back().id == 0 && stored.back().size == 0 && stored.back().name.empty()) stored.pop_back();
@@ -147,6 +235,7 @@ std::optional<CatalogBlock> decode_volume_table(Bytes body, bool has_block_heade
       entries.back().attributes[std::move(attribute.key)] = std::move(attribute.value);
     if (!extract_trim(entries.back()) || !extract_nonce(entries.back())) return std::nullopt;
   }
+  if (has_block_header && !decode_extensions(decoder, entries)) return std::nullopt;
   return entries;
 }
 
@@ -168,7 +257,10 @@ size_t get_encoded_size(const VolumeAttributes& attributes) {
 }
 
 size_t get_encoded_size(const VolumeEntry& entry) {
-  return encode_value(to_stored(entry)).size();
+  Encoder encoder;
+  encoder(to_stored(entry));
+  encode_extension(entry, encoder);
+  return encoder.get_bytes().size();
 }
 
 size_t get_remaining_size(const VolumeTableBlock& entries) {

@@ -37,6 +37,7 @@ struct VolumeEntry {
   StoredTrim trim{};  // Without blocks, unless one is in progress.
   // Random, and a part of the identity, because an older copy of the set gives `id` out again. 0 before format 4.
   uint32_t nonce = 0;
+  AttachmentList attachments{};
 };
 
 // An extent whose volume does not exist is being freed (V2).

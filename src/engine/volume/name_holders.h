@@ -24,11 +24,17 @@ struct FormerNameHolder {
 std::vector<std::string> list_name_holders(const VolumeAttributes& attributes);
 void set_name_holder(VolumeAttributes& attributes, const std::string& client_name, bool is_holder);
 
-// Moves the holders in `attributes` to `former_holders`, as the volume gives up `name`.
+// Writes an IPv4 address as a listener for IPv4 reports it. Format version 3 has the form that one for IPv6 reports.
+std::string normalize_client_name(std::string client_name);
+
+// Whether the client may open `volume` by its name alone, which it may not if it has held an earlier volume's.
+Status check_name_use(const VolumeInfo& volume, const std::string& client_name);
+
+// Moves the holders in `attributes` and `attachments` to `former_holders`, as the volume gives up `name`.
 void retire_name_holders(const std::string& name, uint32_t volume_id, VolumeAttributes& attributes,
-                         std::vector<FormerNameHolder>& former_holders);
+                         AttachmentList& attachments, std::vector<FormerNameHolder>& former_holders);
 // Fails if retire_name_holders() would make `former_holders` exceed kMaxFormerNameHoldersSize.
 Status check_name_retirement(const std::string& name, uint32_t volume_id, VolumeAttributes attributes,
-                             std::vector<FormerNameHolder> former_holders);
+                             AttachmentList attachments, std::vector<FormerNameHolder> former_holders);
 
 }  // namespace ecvol

@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "engine/volume/attachment.h"
 
 namespace ecvol {
 
@@ -24,6 +25,7 @@ struct VolumeInfo {
   uint32_t open_count = 0;
   std::string identity;  // "<set UUID>:<volume id>". No other volume ever has it, and a rename keeps it.
   VolumeAttributes attributes;
+  AttachmentList attachments;  // A volume with an active one cannot be deleted.
   // The clients that had opened an earlier volume by this name, and may still be running (V6).
   std::vector<std::string> former_name_holders;
   bool has_unknown_former_holders = false;  // The catalog's header, which lists them, is lost or outdated.
@@ -31,7 +33,8 @@ struct VolumeInfo {
   std::vector<std::pair<std::string, std::string>> retired_name_holders;
 };
 
-// Changes the `attributes` of its argument or removes holders from its two lists, or returns the reason to leave them.
+// Changes the `attributes` or the `attachments` of its argument or removes holders from its two lists, or returns the
+// reason to leave them.
 using AttributeEditor = std::function<Status(VolumeInfo&)>;
 
 struct AllocationRun {

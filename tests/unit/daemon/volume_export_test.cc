@@ -48,10 +48,14 @@ class RecordingVolume final : public Volume {
 class VolumeExportTest : public testing::Test {
  protected:
   void SetUp() override {
-    grant->may_write = true;
+    tasks.spawn(open_grant());
     admission->set_limits({.max_iops = 1});
     for (const uint64_t offset : {0, 1}) tasks.spawn(run_write(offset));
     ASSERT_THAT(result_codes, testing::ElementsAre(ErrorCode::kOk));
+  }
+
+  Task<> open_grant() {
+    EXPECT_TRUE((co_await exported_volume->open_grant(grant, {.identity = "set:1"}, volume)).ok());
   }
 
   Task<> run_write(uint64_t offset) {
@@ -71,20 +75,19 @@ class VolumeExportTest : public testing::Test {
   UnreachableConnector connector;
   Controller controller{{}, {&executor, {&executor}, {&executor}, {&executor}}, connector, {}, nullptr};
   TaskGroup tasks;
-  ExportServices services{controller, executor, tasks, nullptr, nullptr};
+  ExportServices services{{controller, executor, nullptr, nullptr}, tasks};
+  std::shared_ptr<ExportedVolume> exported_volume =
+      std::make_shared<ExportedVolume>(services, VolumeInfo{}, std::make_shared<AccessPolicy>());
   std::shared_ptr<RecordingVolume> volume = std::make_shared<RecordingVolume>();
   std::shared_ptr<AccessGrant> grant = std::make_shared<AccessGrant>();
   std::shared_ptr<VolumeAdmission> admission =
       std::make_shared<VolumeAdmission>(std::make_shared<ExecutorAdmission>(), std::make_shared<VolumeStatistics>());
-  VolumeExport volume_export{volume,
-                             std::make_shared<ExportedVolume>(services, VolumeInfo{}, nullptr),
-                             grant,
-                             {&executor, admission, nullptr}};
+  VolumeExport volume_export{volume, exported_volume, grant, {&executor, admission, nullptr}};
   std::vector<ErrorCode> result_codes;
 };
 
 TEST_F(VolumeExportTest, RevocationStopsWaitingAndNewRequests) {
-  grant->is_revoked = true;
+  grant->access->close();
   executor.advance_time(2s);
   tasks.spawn(run_write(2));
   executor.advance_time(2s);

@@ -1,0 +1,1 @@
+ecvol_add_library(attachment ecvol_controller)

@@ -1,0 +1,221 @@
+#include "daemon/attachment_operations.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <arpa/inet.h>
+
+#include "engine/volume/name_holders.h"
+
+namespace ecvol {
+namespace {
+
+using AttachmentEntries = std::vector<nbd::AttachmentEntry>;
+
+constexpr size_t kMaxAddressCount = 4;
+
+std::string generate_attachment_id() {
+  uint64_t bits = 0;
+  Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&bits), sizeof(bits)});
+  return fmt::format("{:016x}", bits);
+}
+
+// In the form in which the NBD server reports a peer.
+Result<std::string> parse_ip_address(const std::string& text) {
+  const int family = text.find(':') == std::string::npos ? AF_INET : AF_INET6;
+  in6_addr address{};
+  std::array<char, INET6_ADDRSTRLEN> canonical_text{};
+  if (inet_pton(family, text.c_str(), &address) != 1)
+    return make_error(ErrorCode::kInvalidArgument, "'{:.64}' is not an IPv4 or IPv6 address", text);
+  return normalize_client_name(inet_ntop(family, &address, canonical_text.data(), canonical_text.size()));
+}
+
+bool is_of_host(const Attachment& attachment, const nbd::HostIdentity& host) {
+  return attachment.process.host_name == host.name && attachment.process.machine_id == host.machine_id;
+}
+
+nbd::AttachmentEntry make_entry(const VolumeInfo& volume, const Attachment& attachment) {
+  const AttachedProcess& process = attachment.process;
+  return {.volume = format_export_name({.name = volume.name, .identity = volume.identity}),
+          .id = attachment.id,
+          .process = {process.boot_id, process.pid, process.start_time},
+          .guest = attachment.guest,
+          .is_revoked = !attachment.is_active()};
+}
+
+Task<Result<AttachmentEntries>> attach_process(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
+                                               nbd::AttachmentRequest request) {
+  const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  AttachEvent event{.attachment = {.id = std::string(nbd::kReadOnlyAttachmentId),
+                                   .process = {request.host.name, request.host.machine_id, request.process.boot_id,
+                                               request.process.pid, request.process.start_time},
+                                   .guest = request.guest},
+                    .is_incoming = request.is_incoming};
+  if (is_plain_name(export_name, volume->info.identity)) {
+    ECVOL_CO_RETURN_IF_ERROR(check_name_use(volume->info, event.attachment.process.format_client_name()));
+    event.plain_name = export_name.name;
+  }
+  // A process keeps its entry when the volume becomes read-only, so that a revocation still applies to it.
+  const AttachmentList& attachments = volume->info.attachments;
+  if (request.is_read_only || volume->properties.is_read_only) {
+    const auto entry = std::ranges::find(attachments, event.attachment.process, &Attachment::process);
+    const bool has_entry = !request.is_read_only && entry != attachments.end();
+    co_return AttachmentEntries{make_entry(volume->info, has_entry ? *entry : event.attachment)};
+  }
+  event.attachment.id = generate_attachment_id();
+  const Result<AccessEffects> effects = co_await volume->volume->get_access().change_attachments(std::move(event));
+  ECVOL_CO_RETURN_IF_ERROR(effects.status());
+  co_return AttachmentEntries{make_entry(volume->info, effects->selected_attachments.front())};
+}
+
+Task<Status> detach_process(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
+                            nbd::AttachmentRequest request) {
+  const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  const VolumeInfo& info = volume->info;
+  if (!provider.get_policy()->has_write_right(client, info.name, info.attributes))
+    co_return make_error(ErrorCode::kPermissionDenied, "the client has no right to write volume {}", info.name);
+  const auto attachment = std::ranges::find(info.attachments, request.id, &Attachment::id);
+  if (attachment != info.attachments.end() && !is_of_host(*attachment, request.host)) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "host {} with machine id {} cannot detach {} from volume {}",
+                         request.host.name, request.host.machine_id, attachment->format_holder(), info.name);
+  }
+  DetachEvent event;
+  event.attachment_ids.push_back(request.id);
+  co_return (co_await volume->volume->get_access().change_attachments(std::move(event))).status();
+}
+
+Task<Result<AttachmentEntries>> list_host_entries(ExportProvider& provider, NbdClientInfo client,
+                                                  nbd::HostIdentity host) {
+  const Result<std::vector<VolumeInfo>> volumes = co_await provider.get_controller().list_volumes();
+  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+  const std::shared_ptr<const AccessPolicy> policy = provider.get_policy();
+  AttachmentEntries entries;
+  for (const VolumeInfo& volume : *volumes) {
+    for (const Attachment& attachment : volume.attachments) {
+      if (is_of_host(attachment, host) && policy->has_write_right(client, volume.name, volume.attributes))
+        entries.push_back(make_entry(volume, attachment));
+    }
+  }
+  co_return entries;
+}
+
+// Without `attachment_ids`, it evicts all clients of the volume.
+Task<Status> end_volume_attachments(ExportProvider& provider, std::string name_or_identity,
+                                    std::optional<std::vector<std::string>> attachment_ids, AttachmentEnd end,
+                                    EndedAttachments& result) {
+  const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(std::move(name_or_identity));
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  AccessEvent event = EvictEvent{attachment_ids};
+  if (end == AttachmentEnd::kDetach) event = DetachEvent{attachment_ids.value_or(std::vector<std::string>())};
+  const Result<AccessEffects> effects = co_await (*volume)->get_access().change_attachments(std::move(event));
+  ECVOL_CO_RETURN_IF_ERROR(effects.status());
+  for (const Attachment& attachment : effects->selected_attachments)
+    result.attachments.push_back({(*volume)->get_name(), (*volume)->get_identity(), attachment});
+  result.closed_connection_count += effects->closed_connection_ids.size();
+  co_return Status();
+}
+
+Task<Status> end_host_attachments(ExportProvider& provider, std::string host, std::optional<std::string> machine_id,
+                                  AttachmentEnd end, EndedAttachments& result) {
+  const Result<std::vector<VolumeInfo>> volumes = co_await provider.get_controller().list_volumes();
+  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+  const std::string address = parse_ip_address(host).value_or(host);
+  std::set<std::string> machine_ids;
+  std::vector<Task<Status>> changes;
+  for (const VolumeInfo& volume : *volumes) {
+    std::vector<std::string> attachment_ids;
+    for (const Attachment& attachment : volume.attachments) {
+      const AttachedProcess& process = attachment.process;
+      if (attachment.is_manual() ? std::ranges::count(attachment.addresses, address) == 0 : process.host_name != host)
+        continue;
+      if (machine_id && process.machine_id != machine_id) continue;
+      if (!attachment.is_manual()) machine_ids.insert(process.machine_id);
+      attachment_ids.push_back(attachment.id);
+    }
+    if (!attachment_ids.empty())
+      changes.push_back(end_volume_attachments(provider, volume.identity, std::move(attachment_ids), end, result));
+  }
+  if (machine_ids.size() > 1) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} machines are named {}; select one of [{}] with --machine-id", machine_ids.size(), host,
+                         absl::StrJoin(machine_ids, ", "));
+  }
+  // A volume that was deleted meanwhile has no attachments.
+  for (const Status& status : co_await run_all(std::move(changes))) {
+    if (!absl::IsNotFound(status)) ECVOL_CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
+Status check_selector(const AttachmentSelector& selector, AttachmentEnd end) {
+  if (selector.volume_name.has_value() == selector.host.has_value())
+    return absl::InvalidArgumentError("specify either a volume's name or a host");
+  if (selector.host ? selector.attachment_id.has_value() : selector.machine_id.has_value())
+    return absl::InvalidArgumentError("an attachment id needs a volume's name, and a machine id needs a host");
+  if (selector.host) return nbd::check_attachment_field("host", *selector.host);
+  if (selector.attachment_id) return check_attachment_id(*selector.attachment_id);
+  if (end == AttachmentEnd::kEvict) return {};
+  return absl::InvalidArgumentError("specify the attachment to detach; `ecvol volume show` lists their ids");
+}
+
+}  // namespace
+
+Task<Result<AttachmentEntries>> run_agent_request(ExportProvider& provider, NbdClientInfo client,
+                                                  nbd::AttachmentRequest request) {
+  if (request.operation == nbd::AttachmentOperation::kList)
+    co_return co_await list_host_entries(provider, std::move(client), std::move(request.host));
+  const Result<ExportName> export_name = parse_export_name(request.volume);
+  ECVOL_CO_RETURN_IF_ERROR(export_name.status());
+  if (!export_name->attachment_id.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "ecvol-agent chooses the attachment; remove '+{}' from the name",
+                         export_name->attachment_id);
+  }
+  if (request.operation == nbd::AttachmentOperation::kAttach)
+    co_return co_await attach_process(provider, std::move(client), *export_name, std::move(request));
+  const Status status = co_await detach_process(provider, std::move(client), *export_name, std::move(request));
+  if (!status.ok() && !absl::IsNotFound(status)) co_return status;
+  co_return AttachmentEntries();
+}
+
+Task<Result<VolumeAttachment>> attach_manually(ExportProvider& provider, std::string volume_name, std::string label,
+                                               std::string addresses) {
+  ECVOL_CO_RETURN_IF_ERROR(check_attachment_id(label));
+  if (label == nbd::kReadOnlyAttachmentId)
+    co_return make_error(ErrorCode::kInvalidArgument, "the label '{}' is reserved for read-only exports", label);
+  AttachEvent event{.attachment = {.id = std::move(label)}};
+  const std::vector<std::string> address_texts = absl::StrSplit(addresses, ',');
+  if (address_texts.size() > kMaxAddressCount)
+    co_return make_error(ErrorCode::kInvalidArgument, "an attachment has at most {} addresses", kMaxAddressCount);
+  for (const std::string& text : address_texts) {
+    Result<std::string> address = parse_ip_address(std::string(absl::StripAsciiWhitespace(text)));
+    ECVOL_CO_RETURN_IF_ERROR(address.status());
+    event.attachment.addresses.push_back(*std::move(address));
+  }
+  const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(std::move(volume_name));
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  const Result<AccessEffects> effects = co_await (*volume)->get_access().change_attachments(std::move(event));
+  ECVOL_CO_RETURN_IF_ERROR(effects.status());
+  co_return VolumeAttachment{(*volume)->get_name(), (*volume)->get_identity(), effects->selected_attachments.front()};
+}
+
+Task<Result<EndedAttachments>> end_attachments(ExportProvider& provider, AttachmentSelector selector,
+                                               AttachmentEnd end) {
+  ECVOL_CO_RETURN_IF_ERROR(check_selector(selector, end));
+  EndedAttachments result;
+  if (selector.host) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await end_host_attachments(provider, *selector.host, selector.machine_id, end, result));
+    co_return result;
+  }
+  const std::string volume_name = selector.volume_name.value_or("");
+  std::optional<std::vector<std::string>> attachment_ids;
+  if (selector.attachment_id) attachment_ids.emplace().push_back(*selector.attachment_id);
+  ECVOL_CO_RETURN_IF_ERROR(co_await end_volume_attachments(provider, volume_name, attachment_ids, end, result));
+  // The operator would take a misspelled id for an eviction.
+  if (end == AttachmentEnd::kEvict && selector.attachment_id && result.attachments.empty())
+    co_return make_error(ErrorCode::kNotFound, "volume {} has no attachment {}", volume_name, *selector.attachment_id);
+  co_return result;
+}
+
+}  // namespace ecvol
