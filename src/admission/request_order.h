@@ -37,7 +37,7 @@ class PeerTransport {
   virtual bool send_probe() = 0;
   // No write needs a confirmation yet. A peer that acknowledges replies needs no probe for this.
   virtual void send_early_probe() {}
-  // Whether the connection has ended without NBD_CMD_DISC. It asks the kernel.
+  // Whether the connection has ended, unless the peer awaits its replies after NBD_CMD_DISC. It asks the kernel.
   virtual bool poll_peer_closed() { return false; }
 };
 

@@ -114,7 +114,8 @@ void AttachmentTable::handle_process_exit() {
 DetachedTask AttachmentTable::detach_unneeded() {
   co_await lock_operations(kNoDeadline);
   const auto is_unneeded = [this](const auto& item) { return !item.second.use.is_needed(has_process_ended_); };
-  for (auto item = attachments_.end(); (item = std::ranges::find_if(attachments_, is_unneeded)) != attachments_.end();) {
+  for (auto item = attachments_.end();
+       (item = std::ranges::find_if(attachments_, is_unneeded)) != attachments_.end();) {
     const nbd::AttachmentEntry entry = std::move(item->second.entry);
     attachments_.erase(item);
     if (entry.id == nbd::kReadOnlyAttachmentId) continue;

@@ -34,8 +34,8 @@ GuestArguments parse_guest_arguments(std::span<const std::string> command_line);
 // Returns it in lower case.
 Result<std::string> parse_guest_uuid(std::string_view text);
 
-// The file that announces the destination of a migration. The first worker of that guest renames it to the path with its
-// client's key, where the workers of the guest's other sockets find it.
+// The file that announces the destination of a migration. The first worker of that guest renames it to the path with
+// its client's key, where the workers of the guest's other sockets find it.
 std::filesystem::path get_incoming_marker_path(const std::filesystem::path& directory, const std::string& uuid,
                                                const std::string& client_key = {});
 

@@ -52,9 +52,12 @@ Status store_timeout(const std::string& value, Duration& timeout) {
 
 Status store_value(const Assignment& assignment, Settings& settings) {
   const std::map<std::string_view, std::string*> text_settings = {
-      {kHostNameKey, &settings.configuration.host.name}, {"tls_psk_file", &settings.tls.psk_file},
-      {"tls_user", &settings.tls.user_name},             {"tls_ca_file", &settings.tls.ca_file},
-      {"tls_key_file", &settings.tls.key_file},          {"tls_certificate_file", &settings.tls.certificate_file}};
+      {kHostNameKey, &settings.configuration.host.name},
+      {"tls_psk_file", &settings.tls.psk_file},
+      {"tls_user", &settings.tls.user_name},
+      {"tls_ca_file", &settings.tls.ca_file},
+      {"tls_key_file", &settings.tls.key_file},
+      {"tls_certificate_file", &settings.tls.certificate_file}};
   if (assignment.key == "controllers") return store_controllers(assignment.values, settings.configuration.controllers);
   const auto text_setting = text_settings.find(assignment.key);
   if (text_setting == text_settings.end() && assignment.key != "request_timeout") {
@@ -132,7 +135,8 @@ Status apply_file(const ConfigurationSource& source, Settings& settings) {
 nbd::HostIdentity read_host_identity() {
   char name[HOST_NAME_MAX + 1] = "";
   gethostname(name, HOST_NAME_MAX);
-  constexpr sd_id128_t kApplicationId{.bytes = {0x6f, 0x1c, 0x52, 0xe3, 0x9a, 0x47, 0x4b, 0x0d, 0x8e, 0x35, 0xc1, 0x7b, 0x24, 0xd9, 0xa0, 0x66}};
+  constexpr sd_id128_t kApplicationId{
+      .bytes = {0x6f, 0x1c, 0x52, 0xe3, 0x9a, 0x47, 0x4b, 0x0d, 0x8e, 0x35, 0xc1, 0x7b, 0x24, 0xd9, 0xa0, 0x66}};
   sd_id128_t machine_id{};
   char text[SD_ID128_STRING_MAX];
   if (sd_id128_get_machine_app_specific(kApplicationId, &machine_id) < 0) return {name, read_boot_id()};

@@ -181,7 +181,8 @@ Task<Result<ControllerConnection>> ForwardedVolume::search_controller(SearchOpti
 }
 
 Task<> ForwardedVolume::connect_to_controller() {
-  const Duration delay = std::exchange(reconnect_delay_, std::clamp(2 * reconnect_delay_, kMinReconnectDelay, kMaxReconnectDelay));
+  const Duration delay =
+      std::exchange(reconnect_delay_, std::clamp(2 * reconnect_delay_, kMinReconnectDelay, kMaxReconnectDelay));
   if (delay > 0s) co_await sleep_for(delay);
   const uint64_t generation = required_generation_;
   const auto is_abandoned = [this] {

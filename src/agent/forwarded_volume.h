@@ -88,9 +88,9 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   const std::string attachment_id_;
   std::vector<LocalClient*> clients_;
 
-  RequestList waiting_;         // In the order of arrival.
-  RequestList sent_;            // Unanswered, and older than the waiting ones.
-  size_t submitted_count_ = 0;  // Of `sent_`: those that the NbdClient has not completed.
+  RequestList waiting_;                                    // In the order of arrival.
+  RequestList sent_;                                       // Unanswered, and older than the waiting ones.
+  size_t submitted_count_ = 0;                             // Of `sent_`: those that the NbdClient has not completed.
   absl::btree_map<uint64_t, const Request*> sent_writes_;  // By offset.
   uint64_t window_bytes_ = 0;  // Of the requests in `sent_` that were sent behind an unanswered write.
 

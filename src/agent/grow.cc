@@ -34,7 +34,8 @@ class DiskGrower {
     ECVOL_RETURN_IF_ERROR(replace_node(temporary_name_, storage_name_));
     const Result<uint64_t> size = choose_size();
     ECVOL_RETURN_IF_ERROR(size.status());
-    ECVOL_RETURN_IF_ERROR(run_virsh("blockresize", {"--path", options_.target, "--size", fmt::format("{}B", *size)}).status());
+    ECVOL_RETURN_IF_ERROR(
+        run_virsh("blockresize", {"--path", options_.target, "--size", fmt::format("{}B", *size)}).status());
     return size;
   }
 
@@ -55,14 +56,15 @@ class DiskGrower {
     ECVOL_RETURN_IF_ERROR(output.status());
     const json reply = json::parse(*output);
     if (reply.contains("return")) return reply["return"];
-    return make_error(ErrorCode::kFailedPrecondition, "QEMU refused {}: {}", command, reply.at("error").value("desc", ""));
+    return make_error(ErrorCode::kFailedPrecondition, "QEMU refused {}: {}", command,
+                      reply.at("error").value("desc", ""));
   }
 
   Status find_node_names() {
     if (options_.target.empty() || !std::ranges::all_of(options_.target, absl::ascii_isalnum))
       return make_error(ErrorCode::kInvalidArgument, "'{}' is not a target such as vda", options_.target);
-    const Result<std::string> source =
-        run_virsh("dumpxml", {"--xpath", fmt::format("/domain/devices/disk[target/@dev='{}']/source", options_.target)});
+    const Result<std::string> source = run_virsh(
+        "dumpxml", {"--xpath", fmt::format("/domain/devices/disk[target/@dev='{}']/source", options_.target)});
     ECVOL_RETURN_IF_ERROR(source.status());
     std::smatch match;
     if (!std::regex_search(*source, match, std::regex(R"re(<source protocol="nbd"[^>]* index="(\d+)")re"))) {
@@ -133,14 +135,17 @@ class DiskGrower {
     const std::string format = image.at("format");
     if (format == "qcow2") {
       const uint64_t current_size = image.at("virtual-size");
-      const uint64_t capacity = compute_qcow2_capacity(volume_size, image.at("cluster-size"), image.value("encrypted", false));
+      const uint64_t capacity =
+          compute_qcow2_capacity(volume_size, image.at("cluster-size"), image.value("encrypted", false));
       const uint64_t size = options_.size.value_or(std::max(capacity, current_size));
       if (size >= current_size) return size;
-      return make_error(ErrorCode::kInvalidArgument, "--size is below the disk's {}", format_size_with_bytes(current_size));
+      return make_error(ErrorCode::kInvalidArgument, "--size is below the disk's {}",
+                        format_size_with_bytes(current_size));
     }
     if (format != "raw" && format != "luks")
       return make_error(ErrorCode::kFailedPrecondition, "the format '{}' is not raw, qcow2 or luks", format);
-    const uint64_t header_size = format == "luks" ? image.at("format-specific").at("data").value("payload-offset", 0UL) : 0;
+    const uint64_t header_size =
+        format == "luks" ? image.at("format-specific").at("data").value("payload-offset", 0UL) : 0;
     const uint64_t size = volume_size - header_size;
     if (options_.size.value_or(size) == size) return size;
     return make_error(ErrorCode::kInvalidArgument,

@@ -74,7 +74,9 @@ class WorkerDirectory {
 
  private:
   // It fits a socket address, however long the directory's own path is.
-  std::string get_path(const std::string& key) const { return fmt::format("/proc/self/fd/{}/{}", directory_.get(), key); }
+  std::string get_path(const std::string& key) const {
+    return fmt::format("/proc/self/fd/{}/{}", directory_.get(), key);
+  }
 
   // Returns a socket that `operation` has bound or connected, or none with errno set.
   FileDescriptor open_socket(const std::string& key, decltype(connect)* operation) const {
@@ -131,7 +133,7 @@ Task<Status> run_listener(ListenerOptions options, Configuration configuration) 
   std::signal(SIGCHLD, SIG_IGN);  // The kernel reaps the workers.
   const WorkerDirectory workers(std::move(directory), std::move(options.command_line));
   Acceptor acceptor(*std::move(listener),
-                          [&workers](FileDescriptor connection) { workers.pass_connection(std::move(connection)); });
+                    [&workers](FileDescriptor connection) { workers.pass_connection(std::move(connection)); });
   spdlog::info("listening on {} as host {}", options.source.socket_path, configuration.host.name);
 
   Controllers controllers(std::move(options.source), std::move(configuration));

@@ -51,17 +51,20 @@ class LocalExport final : public NbdExport {
 
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override {
     std::vector<nbd::BlockDescriptor> descriptors;
-    ECVOL_CO_RETURN_IF_ERROR(co_await forward_request(NbdCommand::kBlockStatus, offset, length, {}, false, &descriptors));
+    ECVOL_CO_RETURN_IF_ERROR(
+        co_await forward_request(NbdCommand::kBlockStatus, offset, length, {}, false, &descriptors));
     std::vector<NbdExtent> extents;
     extents.reserve(descriptors.size());
     for (const nbd::BlockDescriptor& descriptor : descriptors)
-      extents.push_back({.length = descriptor.length, .is_allocated = descriptor.state != (nbd::kStateHole | nbd::kStateZero)});
+      extents.push_back(
+          {.length = descriptor.length, .is_allocated = descriptor.state != (nbd::kStateHole | nbd::kStateZero)});
     co_return extents;
   }
 
  private:
   Task<Status> forward_request(NbdCommand command, uint64_t offset, uint32_t length, iovec buffer = {},
-                               bool force_unit_access = false, std::vector<nbd::BlockDescriptor>* descriptors = nullptr) {
+                               bool force_unit_access = false,
+                               std::vector<nbd::BlockDescriptor>* descriptors = nullptr) {
     ForwardedVolume::Request request(*attachment_->volume, client_);
     request.command = command;
     request.offset = offset;

@@ -48,13 +48,16 @@ void add_listener_options(CLI::App& app, Arguments& arguments) {
   ConfigurationSource& source = arguments.listener.source;
   const auto add_setting = [&](const std::string& name, const std::string& key, const std::string& type_name,
                                const std::string& description) {
-    const auto add_override = [&source, key](const std::vector<std::string>& values) { source.overrides[key] = values; };
+    const auto add_override = [&source, key](const std::vector<std::string>& values) {
+      source.overrides[key] = values;
+    };
     app.add_option_function<std::vector<std::string>>(name, add_override, description)
         ->type_name(type_name)
         ->allow_extra_args(key == "controllers");
   };
   app.add_option("--listen", source.socket_path, "The Unix socket for the clients")->type_name("SOCKET");
-  add_setting("--controller", "controllers", "HOST:PORT", "The NBD address of a controller of the set; may be repeated");
+  add_setting("--controller", "controllers", "HOST:PORT",
+              "The NBD address of a controller of the set; may be repeated");
   app.add_option("--config", source.file_path,
                  fmt::format("The TOML configuration (default without --controller: {})", kDefaultConfigurationPath))
       ->type_name("FILE");
@@ -99,9 +102,9 @@ CLI::App* add_grow_command(CLI::App& app, GrowOptions& options) {
 
 int run_expect_command(const Arguments& arguments) {
   const std::string path = get_incoming_marker_path(arguments.marker_directory, arguments.guest_uuid);
-  const bool has_succeeded =
-      arguments.is_cancelling ? unlink(path.c_str()) == 0 || errno == ENOENT
-                              : bool(FileDescriptor(open(path.c_str(), O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644)));
+  const bool has_succeeded = arguments.is_cancelling
+                                 ? unlink(path.c_str()) == 0 || errno == ENOENT
+                                 : bool(FileDescriptor(open(path.c_str(), O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644)));
   if (has_succeeded) return 0;
   return report_error(make_system_error(ErrorCode::kUnavailable, errno, "cannot change " + path), kExitError);
 }
@@ -127,8 +130,10 @@ DetachedTask run_until_error(EventLoop& loop, Task<Status> task) {
 
 int run_service(Arguments arguments) {
   ConfigurationSource& source = arguments.listener.source;
-  if (source.socket_path.empty()) return report_error({ErrorCode::kInvalidArgument, "--listen is required"}, kExitUsage);
-  if (source.file_path.empty() && !source.overrides.contains("controllers")) source.file_path = kDefaultConfigurationPath;
+  if (source.socket_path.empty())
+    return report_error({ErrorCode::kInvalidArgument, "--listen is required"}, kExitUsage);
+  if (source.file_path.empty() && !source.overrides.contains("controllers"))
+    source.file_path = kDefaultConfigurationPath;
   Result<Configuration> configuration = load_configuration(source);
   if (!configuration.ok()) return report_error(configuration.status(), kExitUsage);
   if (arguments.is_checking) {
@@ -140,7 +145,8 @@ int run_service(Arguments arguments) {
   prctl(PR_SET_DUMPABLE, 0);  // A core dump would contain keys and a guest's data.
   raise_descriptor_limit();
   const std::string& key = arguments.client_key;
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(key.empty() ? "listener" : "process " + key.substr(0, key.find('-'))));
+  spdlog::set_default_logger(
+      spdlog::stderr_logger_mt(key.empty() ? "listener" : "process " + key.substr(0, key.find('-'))));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n: %v", spdlog::pattern_time_type::utc);
   if (key.empty()) {
     run_until_error(**loop, run_listener(arguments.listener, *std::move(configuration)));

@@ -61,6 +61,11 @@ bool Channel::poll_peer_closed() const {
   return poll(&entry, 1, 0) > 0;
 }
 
+bool Channel::poll_hangup() const {
+  pollfd entry{.fd = socket_.get()};
+  return poll(&entry, 1, 0) > 0;
+}
+
 void Channel::handle_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) has_peer_closed_ = true;
   if (((events & EPOLLIN) != 0 || has_peer_closed_) && !is_input_finished_) is_readable_ = true;
@@ -256,20 +261,6 @@ void Channel::enable_frequent_keepalives() {
     setsockopt(socket_.get(), IPPROTO_TCP, option, &value, sizeof(value));
 }
 
-Duration Channel::query_silence() const {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
-  // While the peer's window is closed, Linux sends no keepalives, and doubles the interval of its window probes. So
-  // the peer is silent only once it has left one unanswered until the next.
-  int unsent_length = 0;
-  if (ioctl(socket_.get(), SIOCOUTQNSD, &unsent_length) == 0 && unsent_length > 0 && info.tcpi_unacked == 0 &&
-      info.tcpi_probes < 2) {
-    return {};
-  }
-  return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
-}
-
 uint32_t Channel::query_received_segment_count() const {
   // The start of Linux's struct tcp_info, up to tcpi_segs_in, which the struct of glibc 2.36 lacks.
   std::array<uint32_t, 36> fields{};
@@ -311,8 +302,10 @@ Task<Result<std::optional<std::string>>> Channel::accept_tls(std::shared_ptr<con
   co_return tls_->get_identity();
 }
 
-Task<Status> Channel::start_tls(std::shared_ptr<const TlsCredentials> credentials, std::string server_name, TimePoint deadline) {
-  Result<std::unique_ptr<TlsSession>> session = TlsSession::create(std::move(credentials), *this, std::move(server_name));
+Task<Status> Channel::start_tls(std::shared_ptr<const TlsCredentials> credentials, std::string server_name,
+                                TimePoint deadline) {
+  Result<std::unique_ptr<TlsSession>> session =
+      TlsSession::create(std::move(credentials), *this, std::move(server_name));
   if (!session.ok()) co_return session.status();
   tls_ = std::move(*session);
   for (bool is_first_step = true;; is_first_step = false) {

@@ -43,6 +43,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   bool has_peer_closed() const { return has_peer_closed_ && !is_suspended(); }
   // The same, but asks the kernel instead of relying on the events so far.
   bool poll_peer_closed() const;
+  // Whether the peer can no longer receive either. A Unix socket knows that at once, and TCP only after a reset.
+  bool poll_hangup() const;
   bool is_input_finished() const { return is_input_finished_ && read_ahead_.empty(); }
   bool is_readable() const { return is_open() && !is_suspended() && (is_readable_ || !read_ahead_.empty()); }
   bool is_writable() const { return is_open() && !is_suspended() && is_writable_; }
@@ -71,9 +73,6 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   uint64_t query_acknowledged_position() const;
   // Sends a keepalive after every second of silence. A vanished peer still has 2 minutes.
   void enable_frequent_keepalives();
-  // The time since the peer's last packet. Zero for a socket without TCP, and for a peer that answers
-  // the probes of its closed window.
-  Duration query_silence() const;
   // The TCP segments that the socket has received, keepalives included. It wraps around.
   uint32_t query_received_segment_count() const;
   // Rounds down to whole TCP segments, unless `length` is below one or the socket has none.
@@ -86,7 +85,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   Task<Result<std::optional<std::string>>> accept_tls(std::shared_ptr<const TlsCredentials> credentials,
                                                       TimePoint deadline);
   // Either side, as the credentials select. A failed authentication is kPermissionDenied.
-  Task<Status> start_tls(std::shared_ptr<const TlsCredentials> credentials, std::string server_name, TimePoint deadline);
+  Task<Status> start_tls(std::shared_ptr<const TlsCredentials> credentials, std::string server_name,
+                         TimePoint deadline);
 
  private:
   void handle_events(uint32_t events) override;

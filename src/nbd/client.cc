@@ -68,7 +68,8 @@ Task<Result<nbd::NegotiatedExport>> request_export(nbd::ClientHandshake& handsha
   if (options.confirm_probe) ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptProbes)).status());
   if (options.uses_block_status) {
     ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptStructuredReply)).status());
-    ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptSetMetaContext, nbd::kRepMetaContext)).status());
+    ECVOL_CO_RETURN_IF_ERROR(
+        (co_await handshake.receive_replies(nbd::kOptSetMetaContext, nbd::kRepMetaContext)).status());
   }
   co_return co_await handshake.receive_export(nbd::kOptGo);
 }
@@ -263,7 +264,8 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   bool is_chunk() const { return uses_structured_replies_ && header_.chunk.magic == nbd::kStructuredReplyMagic; }
 
   size_t get_header_length() const {
-    return is_chunk() ? sizeof(header_.chunk) + get_chunk_field_length(header_.chunk.type) : sizeof(nbd::SimpleReplyHeader);
+    return is_chunk() ? sizeof(header_.chunk) + get_chunk_field_length(header_.chunk.type)
+                      : sizeof(nbd::SimpleReplyHeader);
   }
 
   template <nbd::WireMessage T>
@@ -310,7 +312,8 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     const auto reply = read_header_field<nbd::SimpleReplyHeader>();
     reply_error_ = reply.error;
     payload_length_ = reply_error_ == 0 && request.get_command() == NbdCommand::kRead ? uint32_t{request.length} : 0;
-    return reply.magic == nbd::kSimpleReplyMagic && (reply_error_ != 0 || request.get_command() != NbdCommand::kBlockStatus);
+    return reply.magic == nbd::kSimpleReplyMagic &&
+           (reply_error_ != 0 || request.get_command() != NbdCommand::kBlockStatus);
   }
 
   bool decode_chunk(const nbd::RequestHeader& request) {

@@ -19,8 +19,8 @@ struct ClientTls {
   std::string server_name;
 };
 
-// Errors: kNotFound for NBD_REP_ERR_UNKNOWN, kPermissionDenied for a refusal by policy, kUnauthenticated if TLS cannot be
-// established with these credentials, and otherwise kUnavailable. The channel must be attached.
+// Errors: kNotFound for NBD_REP_ERR_UNKNOWN, kPermissionDenied for a refusal by policy, kUnauthenticated if TLS cannot
+// be established with these credentials, and otherwise kUnavailable. The channel must be attached.
 class ClientHandshake {
  public:
   ClientHandshake(Channel& channel, TimePoint deadline) : channel_(channel), deadline_(deadline) {}

@@ -89,7 +89,8 @@ Status load_client_key(const NbdClientTlsOptions& options, TlsCredentials& crede
   }
   const auto entry = options.user_name.empty() ? credentials.keys.begin() : credentials.keys.find(options.user_name);
   if (entry == credentials.keys.end())
-    return make_error(ErrorCode::kInvalidArgument, "PSK file '{}' has no user '{}'", options.psk_file, options.user_name);
+    return make_error(ErrorCode::kInvalidArgument, "PSK file '{}' has no user '{}'", options.psk_file,
+                      options.user_name);
   ECVOL_RETURN_IF_ERROR(
       check_result(gnutls_psk_allocate_client_credentials(&credentials.client_psk), "cannot set up TLS"));
   const gnutls_datum_t key{reinterpret_cast<unsigned char*>(entry->second.data()),
@@ -111,10 +112,10 @@ Status load_certificates(const Options& options, TlsCredentials& credentials) {
   ECVOL_RETURN_IF_ERROR(
       check_result(gnutls_certificate_allocate_credentials(&credentials.certificate), "cannot set up TLS"));
   if (!options.certificate_file.empty()) {
-  ECVOL_RETURN_IF_ERROR(check_result(
-      gnutls_certificate_set_x509_key_file(credentials.certificate, options.certificate_file.c_str(),
-                                           options.key_file.c_str(), GNUTLS_X509_FMT_PEM),
-      fmt::format("cannot load certificate '{}' with key '{}'", options.certificate_file, options.key_file)));
+    ECVOL_RETURN_IF_ERROR(check_result(
+        gnutls_certificate_set_x509_key_file(credentials.certificate, options.certificate_file.c_str(),
+                                             options.key_file.c_str(), GNUTLS_X509_FMT_PEM),
+        fmt::format("cannot load certificate '{}' with key '{}'", options.certificate_file, options.key_file)));
   }
   if (options.ca_file.empty()) return {};
   credentials.requires_peer_certificate = true;
@@ -160,10 +161,12 @@ Result<std::shared_ptr<const TlsCredentials>> load_tls_credentials(const NbdTlsO
 
 Result<std::shared_ptr<const TlsCredentials>> load_client_tls_credentials(const NbdClientTlsOptions& options) {
   const std::pair<bool, const char*> violations[] = {
-      {!options.psk_file.empty() && !options.ca_file.empty(), "TLS takes a PSK file or a certificate authority, not both"},
+      {!options.psk_file.empty() && !options.ca_file.empty(),
+       "TLS takes a PSK file or a certificate authority, not both"},
       {!options.user_name.empty() && options.psk_file.empty(), "a TLS user needs a PSK file"},
       {options.certificate_file.empty() != options.key_file.empty(), "X.509 needs both a certificate and a key"},
-      {!options.certificate_file.empty() && options.ca_file.empty(), "a client certificate needs a certificate authority"}};
+      {!options.certificate_file.empty() && options.ca_file.empty(),
+       "a client certificate needs a certificate authority"}};
   for (const auto& [is_violated, message] : violations) {
     if (is_violated) return Status(ErrorCode::kInvalidArgument, message);
   }
@@ -195,15 +198,15 @@ Result<std::unique_ptr<TlsSession>> TlsSession::create(std::shared_ptr<const Tls
 Status TlsSession::initialize() {
   constexpr std::string_view kContext = "cannot create a TLS session";
   const unsigned side = credentials_->is_client ? GNUTLS_CLIENT : GNUTLS_SERVER;
-  ECVOL_RETURN_IF_ERROR(
-      check_result(gnutls_init(&session_, side | GNUTLS_NONBLOCK | GNUTLS_NO_TICKETS), kContext));
+  ECVOL_RETURN_IF_ERROR(check_result(gnutls_init(&session_, side | GNUTLS_NONBLOCK | GNUTLS_NO_TICKETS), kContext));
   ECVOL_RETURN_IF_ERROR(check_result(gnutls_priority_set(session_, credentials_->priority), kContext));
   gnutls_session_set_ptr(session_, const_cast<TlsCredentials*>(credentials_.get()));
   if (credentials_->psk != nullptr) {
     ECVOL_RETURN_IF_ERROR(check_result(gnutls_credentials_set(session_, GNUTLS_CRD_PSK, credentials_->psk), kContext));
   }
   if (credentials_->client_psk != nullptr) {
-    ECVOL_RETURN_IF_ERROR(check_result(gnutls_credentials_set(session_, GNUTLS_CRD_PSK, credentials_->client_psk), kContext));
+    ECVOL_RETURN_IF_ERROR(
+        check_result(gnutls_credentials_set(session_, GNUTLS_CRD_PSK, credentials_->client_psk), kContext));
   }
   if (credentials_->certificate != nullptr) {
     ECVOL_RETURN_IF_ERROR(

@@ -156,8 +156,9 @@ bool Transmission::has_queued_disconnect_command() {
 
 bool Transmission::poll_peer_closed() {
   if (is_closed_) return true;
-  return channel_.poll_peer_closed() && close_cause_ != NbdCloseCause::kDisconnectCommand &&
-         !(is_receiving_ && has_queued_disconnect_command());
+  if (!channel_.poll_peer_closed()) return false;
+  return channel_.poll_hangup() ||
+         (close_cause_ != NbdCloseCause::kDisconnectCommand && !(is_receiving_ && has_queued_disconnect_command()));
 }
 
 // Takes the answers to probes from the buffered input, which continues the header or the payload that is being

@@ -19,7 +19,7 @@ constexpr int kPassedDescriptor = 3;
 
 struct ChildProcessOptions {
   std::string path;
-  std::string name;       // argv[0].
+  std::string name;  // argv[0].
   std::vector<std::string> arguments;
   Environment variables;  // Added to the caller's environment.
   std::optional<int> passed_descriptor;

@@ -103,12 +103,16 @@ Process::Process(int id) : Process(id, open_process_descriptor(id)) {}
 // The descriptor is opened first: if the identity that is read afterwards matches, the descriptor refers to it.
 Process::Process(int id, int descriptor) : id_(id), descriptor_(descriptor) {
   const std::vector<std::string> fields = read_stat_fields(id);
-  if (descriptor_ < 0 || fields.size() <= kStartTimeField || !absl::SimpleAtoi(fields[kStartTimeField], &start_time_)) return;
+  if (descriptor_ < 0 || fields.size() <= kStartTimeField || !absl::SimpleAtoi(fields[kStartTimeField], &start_time_))
+    return;
   identity_ = fmt::format("{} {} {}\n", id, start_time_, read_boot_id());
 }
 
 Process::Process(Process&& other) noexcept
-    : id_(other.id_), descriptor_(std::exchange(other.descriptor_, -1)), start_time_(other.start_time_), identity_(std::move(other.identity_)) {}
+    : id_(other.id_),
+      descriptor_(std::exchange(other.descriptor_, -1)),
+      start_time_(other.start_time_),
+      identity_(std::move(other.identity_)) {}
 
 Process& Process::operator=(Process&& other) noexcept {
   std::swap(id_, other.id_);
@@ -184,7 +188,8 @@ std::string read_boot_id() {
 }
 
 std::vector<std::string> read_command_line(int process_id) {
-  std::vector<std::string> arguments = absl::StrSplit(read_text_file(fmt::format("/proc/{}/cmdline", process_id)), '\0');
+  std::vector<std::string> arguments =
+      absl::StrSplit(read_text_file(fmt::format("/proc/{}/cmdline", process_id)), '\0');
   if (arguments.back().empty()) arguments.pop_back();
   return arguments;
 }

@@ -18,7 +18,7 @@ from harness import BIN_DIRECTORY, Cluster, run_program, wait_until
 AGENT = BIN_DIRECTORY / "ecvol-agent"
 # Evaluates each input line, and prints its value or libnbd's error.
 CLIENT_PROGRAM = """
-import nbd, os, socket, sys
+import nbd, os, sys
 connections = []
 def connect(uri):
     handle = nbd.NBD()
@@ -35,7 +35,7 @@ def wait_for_request(cookie):
     while not connections[-1].aio_command_completed(cookie):
         connections[-1].poll(-1)
 def cut_connection(index):
-    socket.socket(fileno=os.dup(connections.pop(index).aio_get_fd())).shutdown(socket.SHUT_RDWR)
+    del connections[index]
 for line in sys.stdin:
     try:
         print(repr((eval(line), None)), flush=True)

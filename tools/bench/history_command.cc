@@ -86,7 +86,9 @@ void add_record_command(CLI::App& parent) {
   command.footer(
       "Example: ecvol-bench history record run.history --address 127.0.0.1:10809 --volume a,b --fill --read-back");
   command.add_option("FILE", arguments->path, "History file to create")->required();
-  command.add_option("--address", arguments->addresses, "HOST:PORT of each controller, or the absolute path of an agent's socket")
+  command
+      .add_option("--address", arguments->addresses,
+                  "HOST:PORT of each controller, or the absolute path of an agent's socket")
       ->required()
       ->delimiter(',');
   command.add_option("--volume", arguments->volume_names, "Volumes, which no other client may write")

@@ -102,7 +102,8 @@ void add_load_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("load", "Overwrite existing volumes with a load, and check every read");
   command.footer("Example: ecvol-bench load --reuse /dev/shm/set --rate 200000 --pattern skewed --duration 30s");
   CLI::Option* reuse = command.add_option("--reuse", options->directory, "The directory of `ecvol-bench up`");
-  CLI::Option* address = command.add_option("--address", options->address, "HOST:PORT of an NBD server, or the absolute path of an agent's socket");
+  CLI::Option* address = command.add_option("--address", options->address,
+                                            "HOST:PORT of an NBD server, or the absolute path of an agent's socket");
   CLI::Option* volumes = command.add_option("--volume", options->volume_names, "Exports of --address to overwrite");
   address->excludes(reuse)->needs(volumes);
   volumes->needs(address)->delimiter(',');

@@ -5,13 +5,13 @@
 #include <unistd.h>
 
 #include "base/units.h"
+#include "process/text_file.h"
 #include "tools/bench/chart.h"
 #include "tools/bench/interval_recorder.h"
 #include "tools/bench/phase_runner.h"
 #include "tools/bench/report.h"
 #include "tools/bench/scenario.h"
 #include "tools/bench/setup_options.h"
-#include "process/text_file.h"
 
 namespace ecvol {
 

@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <set>
 
+#include "process/text_file.h"
 #include "tools/bench/chart.h"
 #include "tools/bench/report.h"
 #include "tools/bench/scenario.h"
 #include "tools/bench/setup_options.h"
-#include "process/text_file.h"
 
 namespace ecvol {
 namespace {

@@ -4,10 +4,10 @@
 #include <algorithm>
 #include <future>
 
+#include "process/text_file.h"
 #include "tools/bench/interruption.h"
 #include "tools/bench/scenario.h"
 #include "tools/bench/stream_reader.h"
-#include "process/text_file.h"
 
 namespace ecvol {
 namespace {

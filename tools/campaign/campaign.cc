@@ -51,7 +51,8 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
     cluster.controller_arguments.push_back(fmt::format("--set=engine.spare_timeout={}us", options.spare_timeout / 1us));
   }
   if (options.has_agent)
-    std::ranges::copy(get_agent_controller_arguments(options.directory), std::back_inserter(cluster.controller_arguments));
+    std::ranges::copy(get_agent_controller_arguments(options.directory),
+                      std::back_inserter(cluster.controller_arguments));
   return cluster;
 }
 
@@ -64,17 +65,21 @@ struct ClientMode {
 };
 
 ClientMode get_client_mode(const CampaignOptions& options, uint64_t volume_index) {
-  return {.is_single_writer = volume_index % 3 != 1, .label = volume_index % 3 == 0 && !options.has_agent ? "recorder" : ""};
+  return {.is_single_writer = volume_index % 3 != 1,
+          .label = volume_index % 3 == 0 && !options.has_agent ? "recorder" : ""};
 }
 
 // Succeeds if the volume exists already.
 Status create_volume(const AdminClient& client, const std::string& name, uint64_t size, const ClientMode& mode) {
-  const Status status = client
-      .send_request("volume/create", {{"name", name}, {"size_bytes", size}, {"single_writer", mode.is_single_writer}})
-      .status();
+  const Status status =
+      client
+          .send_request("volume/create",
+                        {{"name", name}, {"size_bytes", size}, {"single_writer", mode.is_single_writer}})
+          .status();
   if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
   if (mode.label.empty()) return {};
-  return client.send_request("volume/attach", {{"name", name}, {"label", mode.label}, {"address", "127.0.0.1"}}).status();
+  return client.send_request("volume/attach", {{"name", name}, {"label", mode.label}, {"address", "127.0.0.1"}})
+      .status();
 }
 
 // Returns their export names.
@@ -105,8 +110,8 @@ bool retry_operation(const Testbed& testbed, std::stop_token stop_token,
 
 // Creates, uses and deletes small volumes, so that extents are freed and reused during the faults. A new volume must
 // read as zeros, and never as the data of a deleted one.
-void churn_volumes(std::stop_token stop_token, const Testbed& testbed, const CampaignOptions& campaign_options, history::ClientOptions options,
-                   std::set<std::string>& deleted_names) {
+void churn_volumes(std::stop_token stop_token, const Testbed& testbed, const CampaignOptions& campaign_options,
+                   history::ClientOptions options, std::set<std::string>& deleted_names) {
   options.connection_count = 1;
   options.workload.requests_per_second = std::max(options.workload.requests_per_second / 2, 1U);
   for (uint64_t index = 0;; ++index) {
@@ -117,7 +122,8 @@ void churn_volumes(std::stop_token stop_token, const Testbed& testbed, const Cam
     };
     const auto delete_volume = [&](const AdminClient& client) {
       const Status status = client.delete_volume(name);
-      // A manual attachment remains, and so does that of a worker that was killed before this process closed the volume.
+      // A manual attachment remains, and so does that of a worker that was killed before this process closed the
+      // volume.
       if (absl::IsFailedPrecondition(status)) client.send_request("volume/evict", {{"name", name}}).IgnoreError();
       return status.ok() || absl::IsNotFound(status);
     };
@@ -149,8 +155,8 @@ Status check_deleted_volumes(const Testbed& testbed, const std::set<std::string>
   return Status{};
 }
 
-Status run_random_faults(Testbed& testbed, history::Recorder& recorder, HostAgent* agent, const history::ClientOptions& client_options,
-                         const CampaignOptions& options) {
+Status run_random_faults(Testbed& testbed, history::Recorder& recorder, HostAgent* agent,
+                         const history::ClientOptions& client_options, const CampaignOptions& options) {
   std::set<std::string> deleted_names;
   std::jthread churn(churn_volumes, std::cref(testbed), std::cref(options), client_options, std::ref(deleted_names));
   FaultInjector injector(testbed, recorder, agent, options);
@@ -251,8 +257,9 @@ uint64_t count_faults(const std::map<std::string, uint64_t>& fault_counts) {
 Result<CampaignReport> run_campaign(const CampaignOptions& options) {
   ECVOL_RETURN_IF_ERROR(history::validate_workload(options.workload));
   const auto write_key = [&](const LocalCluster&) { return write_agent_key(options.directory); };
-  Result<LocalCluster> cluster = LocalCluster::create_cluster(options.directory, get_cluster_options(options),
-                                                              options.has_agent ? LocalCluster::FormatHandler(write_key) : nullptr);
+  Result<LocalCluster> cluster =
+      LocalCluster::create_cluster(options.directory, get_cluster_options(options),
+                                   options.has_agent ? LocalCluster::FormatHandler(write_key) : nullptr);
   if (!cluster.ok()) return cluster.status();
   const fs::path history_path = options.directory / "history";
   const auto writer = history::HistoryWriter::create_file(history_path);
@@ -270,7 +277,8 @@ Result<CampaignReport> run_campaign(const CampaignOptions& options) {
   report.failure.Update(check_logs(testbed, agent));
   report.fault_counts = testbed.get_fault_counts();
   ECVOL_RETURN_IF_ERROR((*writer)->flush_file());
-  Result<history::HistoryReport> history_report = history::check_history_file(history_path, {.limits = {.has_agent = options.has_agent}});
+  Result<history::HistoryReport> history_report =
+      history::check_history_file(history_path, {.limits = {.has_agent = options.has_agent}});
   if (!history_report.ok()) return report.failure.ok() ? history_report.status() : report.failure;
   report.history = *std::move(history_report);
   if (report.is_clean() && !options.should_keep_files) ECVOL_RETURN_IF_ERROR(remove_files(options.directory));

@@ -14,7 +14,8 @@ constexpr Duration kSpareActivationTimeout = 10s;  // In addition to the spare t
 
 }  // namespace
 
-FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, HostAgent* agent, const CampaignOptions& options)
+FaultInjector::FaultInjector(Testbed& testbed, history::Recorder& recorder, HostAgent* agent,
+                             const CampaignOptions& options)
     : testbed_(testbed), recorder_(recorder), agent_(agent), random_(options.seed), options_(options) {}
 
 // Log-uniform over a factor of 100, so that both races and timeouts are reached.

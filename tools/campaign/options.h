@@ -25,7 +25,7 @@ struct CampaignOptions {
   // If not zero, each episode starts with media errors on p + 1 members, which other faults overlap for this long.
   Duration media_error_overlap{};
   bool has_loop_devices = false;  // The disks are local block devices that hang, fail and disappear.
-  bool has_agent = false;  // The clients use an ecvol-agent with TLS, whose listener and worker get faults too.
+  bool has_agent = false;         // The clients use an ecvol-agent with TLS, whose listener and worker get faults too.
   bool has_silent_corruption = true;
   bool should_keep_files = false;  // They are always kept after a failure.
   std::vector<std::string> controller_arguments;

@@ -17,7 +17,9 @@ constexpr uint64_t kMaxRequestLength = kGiB;
 class HistoryChecker {
  public:
   explicit HistoryChecker(const CheckOptions& options)
-      : has_proxy_(options.has_proxy || options.limits.has_agent), availability_(options.limits, report_), checkpoints_(report_) {}
+      : has_proxy_(options.has_proxy || options.limits.has_agent),
+        availability_(options.limits, report_),
+        checkpoints_(report_) {}
 
   Status add_line(std::string_view line) {
     const Result<HistoryEvent> event = parse_event(line);

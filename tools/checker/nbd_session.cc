@@ -43,8 +43,9 @@ Result<HostPort> parse_server_address(std::string_view text) {
 NbdSession::NbdSession(const HostPort& address, const std::string& export_name) : handle_(nbd_create(), nbd_close) {
   ECVOL_CHECK(handle_ != nullptr);
   if (nbd_set_export_name(handle_.get(), export_name.c_str()) < 0 ||
-      (address.is_unix_socket() ? nbd_aio_connect_unix(handle_.get(), address.host.c_str()) :
-      nbd_aio_connect_tcp(handle_.get(), address.host.c_str(), std::to_string(address.port).c_str())) < 0) {
+      (address.is_unix_socket()
+           ? nbd_aio_connect_unix(handle_.get(), address.host.c_str())
+           : nbd_aio_connect_tcp(handle_.get(), address.host.c_str(), std::to_string(address.port).c_str())) < 0) {
     last_error_ = get_libnbd_error();
     handle_.reset();
   }

@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "tools/cluster/local_cluster.h"
 #include "process/text_file.h"
+#include "tools/cluster/local_cluster.h"
 
 namespace ecvol {
 

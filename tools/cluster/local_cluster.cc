@@ -12,8 +12,8 @@
 #include "admin/client.h"
 #include "io/file_descriptor.h"
 #include "process/process.h"
-#include "tools/cluster/set_operations.h"
 #include "process/text_file.h"
+#include "tools/cluster/set_operations.h"
 #include "tools/disk_server/control_client.h"
 
 namespace ecvol {

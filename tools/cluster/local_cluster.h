@@ -15,8 +15,8 @@
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "base/status.h"
-#include "tools/cluster/loop_disk.h"
 #include "process/process.h"
+#include "tools/cluster/loop_disk.h"
 
 namespace ecvol {
 

@@ -74,7 +74,8 @@ class ClientTest : public ServerFixture {
   }
 
   Status connect_client(const std::string& name, Duration timeout = kTestTimeout) {
-    auto result = loop.run_task(NbdClient::connect({"127.0.0.1", get_port(address)}, {.export_name = name, .timeout = timeout}));
+    auto result =
+        loop.run_task(NbdClient::connect({"127.0.0.1", get_port(address)}, {.export_name = name, .timeout = timeout}));
     if (!result.ok()) return result.status();
     client = std::move(*result);
     return {};
