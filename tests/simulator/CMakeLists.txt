@@ -1,4 +1,4 @@
-ecvol_add_library(simulator ecvol_admission ecvol_controller ecvol_test_data)
+ecvol_add_library(simulator ecvol_admission ecvol_attachment ecvol_test_data)
 target_include_directories(ecvol_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(ecvol-simulate main.cc)

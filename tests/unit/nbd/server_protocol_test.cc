@@ -38,20 +38,20 @@ TEST_P(ReplyFormatTest, TransfersAnyAlignmentUpToTheMaximumSize) {
   }
 }
 
-TEST_F(ServerProtocolTest, IgnoresTheAddressesOfAProxyHeaderAndBoundsItsLength) {
-  add_export("volume");
+TEST_F(ServerProtocolTest, ClosesAConnectionWithAProxyHeader) {
   const RawPeer proxy = connect_socket();
-  proxy.send_bytes("PROXY TCP4 192.0.2.1 192.0.2.2 40000 10809\r\n");
   proxy.receive_message<Greeting>();
-  proxy.send_bytes(encode_client_flags());
-  EXPECT_EQ(proxy.exchange_option(kOptGo, encode_string("volume") + encode_messages(Uint16(0))), kRepAck);
-  ASSERT_TRUE(wait_for_connection_count(1));
-  EXPECT_TRUE(server->list_connections()[0].client.is_loopback);
+  proxy.send_bytes("PROXY TCP4 192.0.2.1 192.0.2.2 40000 10809\r\n");
+  EXPECT_TRUE(proxy.wait_for_close());
+}
 
-  const RawPeer peer = connect_socket();
-  peer.receive_message<Greeting>();
-  peer.send_bytes("PROXY " + std::string(101, 'a'));
-  EXPECT_TRUE(peer.wait_for_close());
+TEST_F(ServerProtocolTest, RefusesAttachmentRequestsThatAreMalformedOrUnsupported) {
+  const RawPeer peer = start_handshake();
+  const std::string request = encode_attachment_request({.host = {"host", "machine"}});
+  EXPECT_EQ(peer.exchange_option(kOptAttachment, request.substr(1)), kRepErrInvalid);
+  EXPECT_EQ(peer.exchange_option(kOptAttachment, std::string(kMaxOptionLength, '[')), kRepErrInvalid);
+  EXPECT_EQ(peer.exchange_option(kOptAttachment, request), kRepErrUnsup);
+  EXPECT_EQ(peer.exchange_option(kOptProbes, "data"), kRepErrInvalid);
 }
 
 TEST_P(ReplyFormatTest, ServesFlushFuaTrimAndZeroes) {

@@ -1,0 +1,1 @@
+ecvol_add_test(attachment ecvol_attachment)
