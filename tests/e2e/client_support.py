@@ -1,14 +1,38 @@
-"""Long-running clients and proxies for the tests of connections."""
+"""Clients, and the commands that show and admit them. The volume is db."""
 
 import shlex
 import subprocess
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
-from harness import REPOSITORY, wait_until
+from daemon_support import run_json
+from harness import BIN_DIRECTORY, Cluster, run_program, wait_until
+
+HOSTS = ("127.0.0.2", "127.0.0.3")
+
+
+def show_volume(cluster: Cluster, *arguments: object) -> Any:
+    return run_json(cluster, "volume", "show", "db", *arguments)
+
+
+def attach_manually(cluster: Cluster, label: str = "vm1", address: str = "127.0.0.1") -> str:
+    """Returns the URI of the attachment."""
+    return str(run_json(cluster, "volume", "attach", "db", "--label", label, "--address", address)["uri"])
+
+
+def wait_for_connection_count(cluster: Cluster, count: int) -> None:
+    wait_until(lambda: show_volume(cluster)["open_count"] == count, f"{count} connections")
+
+
+def restart_controller(cluster: Cluster) -> None:
+    cluster.run_verb("restart", "controller")
+    cluster.wait_for_state("healthy")
+
+
+def set_disk_latency(cluster: Cluster, latency: str) -> None:
+    for disk in cluster.disks[:6]:
+        run_program(BIN_DIRECTORY / "ecvol-disk", "control", disk["socket"], "latency", latency)
 
 
 def get_block_device(volume: dict[str, Any]) -> str:
@@ -49,20 +73,3 @@ class QemuClient:
 
     def quit(self) -> None:
         self.process.communicate(b"quit\n", timeout=60)
-
-
-@contextmanager
-def run_haproxy(port: int, controllers: Sequence[dict[str, Any]], *arguments: object,
-                prefix: Sequence[object] = ()) -> Iterator[subprocess.Popen[bytes]]:
-    """Runs packaging/haproxy.cfg on `port` in front of two controllers."""
-    variables = [f"ECVOL_LISTEN=127.0.0.1:{port}"]
-    for index, controller in enumerate(controllers):
-        variables += [f"ECVOL_NBD_{index}={urlsplit(controller['uri']).netloc}",
-                      f"ECVOL_HTTP_{index}={urlsplit(controller['http_url']).netloc}"]
-    # -n lowers maxconn to what any user's descriptor limit allows.
-    command = [*prefix, "env", *variables, "haproxy", "-db", "-n", 64, "-f", REPOSITORY / "packaging/haproxy.cfg"]
-    with subprocess.Popen([str(word) for word in (*command, *arguments)]) as process:
-        try:
-            yield process
-        finally:
-            process.kill()

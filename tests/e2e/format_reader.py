@@ -3,11 +3,12 @@
 import ctypes
 import io
 import struct
+import uuid
 from collections import defaultdict
 from functools import cache, reduce
 from types import SimpleNamespace
 
-from field_reader import FieldReader
+from field_reader import FieldReader, make_list_reader
 from superblock_reader import parse_superblock
 
 BLOCK_SIZE = 4096
@@ -192,6 +193,29 @@ def read_chain(image, secret, disk_uuid, offset, end_offset):
         yield header, image[start:offset]
 
 
+def read_packed_text(reader):
+    packed = reader.read_bytes()
+    if packed.startswith(b"\2"):
+        return str(uuid.UUID(bytes=packed[1:]))
+    return packed[1:].hex() if packed.startswith(b"\1") else packed.decode()
+
+
+def read_attachment(reader):
+    return reader.read_record(
+        "id state", "host_name machine_id boot_id pid start_time", "guest", "addresses", "is_name_holder",
+        id=read_packed_text, host_name=FieldReader.read_bytes, machine_id=read_packed_text, boot_id=read_packed_text,
+        guest=read_packed_text, addresses=make_list_reader(FieldReader.read_bytes))
+
+
+def read_extensions(reader):
+    """Reads the rest of a block of the volume table, and returns the attachments by volume id."""
+    attachments = {}
+    while reader.tell() < len(reader.getvalue()) and (volume_id := reader.read_int()):
+        attachments[volume_id] = reader.read_record(
+            "attachments", attachments=make_list_reader(read_attachment)).attachments
+    return attachments
+
+
 class SetReader:
     def __init__(self, images):
         disks = [(read_superblock(image), image) for image in images]
@@ -351,8 +375,10 @@ class SetReader:
         return True, block[28:]
 
     def read_volume_entries(self, index):
+        """Returns the id, size, name, attributes, trimmed blocks and attachments of each entry."""
         has_block_header, body = self.read_catalog_block(index)
         reader = FieldReader(body)
+        entries = []
         for slot in range(reader.read_int() if has_block_header else 16):
             reader = reader if has_block_header else FieldReader(body[256 * slot:])
             fields = reader.read_int(), reader.read_int(), reader.read_bytes()
@@ -360,7 +386,9 @@ class SetReader:
             attributes = {reader.read_bytes(): reader.read_bytes() for _ in range(attribute_count)}
             first_block, end_block, *partial_sizes = map(int, attributes.get(b"trim", b"0 0").split())
             assert not partial_sizes, "this reader does not decide a prepared trim"
-            yield *fields, attributes, range(first_block, end_block)
+            entries.append((*fields, attributes, range(first_block, end_block)))
+        attachments = read_extensions(reader) if has_block_header else {}
+        return [(*entry, attachments.get(entry[0], [])) for entry in entries]
 
     def read_extent_owners(self, index):
         has_block_header, body = self.read_catalog_block(index)
@@ -377,7 +405,7 @@ class SetReader:
         extents = {owner: extent for extent, owner in enumerate(owners)}
         volumes = {}
         for table_index in range(1, map_index):
-            for volume_id, size, name, _, trimmed_blocks in self.read_volume_entries(table_index):
+            for volume_id, size, name, _, trimmed_blocks, _ in self.read_volume_entries(table_index):
                 if volume_id != 0:
                     locations = (divmod(block, extent_block_count) for block in range(size // BLOCK_SIZE))
                     volumes[name.decode()] = b"".join(

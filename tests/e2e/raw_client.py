@@ -1,10 +1,12 @@
 """An NBD client whose socket a test controls."""
 
+import ctypes
 import socket
 import struct
 from urllib.parse import urlsplit
 
 READ, WRITE, DISCONNECT, TRIM = 0, 1, 2, 4
+SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RET = 26, 27, 6
 
 
 def encode_request(command: int, offset: int, length: int, cookie: int = 0) -> bytes:
@@ -14,8 +16,7 @@ def encode_request(command: int, offset: int, length: int, cookie: int = 0) -> b
 class RawClient:
     """Uses simple replies. Raises ConnectionError when the connection ends."""
 
-    def __init__(self, uri: str, max_segment_size: int = 0, timeout: float = 60, source_host: str = "",
-                 proxy_header: bytes = b"") -> None:
+    def __init__(self, uri: str, max_segment_size: int = 0, timeout: float = 60, source_host: str = "") -> None:
         address = urlsplit(uri)
         self.socket = socket.socket()
         self.socket.settimeout(timeout)
@@ -26,7 +27,7 @@ class RawClient:
         self.socket.connect((address.hostname, address.port))
         self.receive_bytes(18)
         name = address.path[1:].encode()
-        self.socket.sendall(proxy_header + struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
+        self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
         self.receive_bytes(10)
 
     def close(self) -> None:
@@ -55,6 +56,18 @@ class RawClient:
     def write_range(self, offset: int, data: bytes) -> None:
         self.send_write(offset, data)
         assert self.receive_error() == 0
+
+    def write_value(self, value: int) -> int:
+        """Fills block 0, and returns the error number."""
+        self.send_write(0, bytes([value]) * 4096)
+        return self.receive_error()
+
+    def drop_incoming_packets(self) -> None:
+        program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+
+    def accept_incoming_packets(self) -> None:
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
     def read_range(self, offset: int, length: int) -> bytes:
         self.socket.sendall(encode_request(READ, offset, length))

@@ -1,4 +1,4 @@
-"""A TCP proxy that does not declare itself, and that can hold back a client's requests."""
+"""A TCP proxy that can hold back a client's requests."""
 
 import socket
 import socketserver

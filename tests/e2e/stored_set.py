@@ -20,6 +20,7 @@ import nbd
 from checksum_reader import ChecksumReader
 from format_reader import BLOCK_SIZE, DIRTY, SLOT_SIZE, SetReader, compute_crc, read_superblock
 from harness import BIN_DIRECTORY, MIB, Cluster, run_program, wait_until
+from raw_client import RawClient
 
 MEMBER_COUNT = 7
 GEOMETRY = {"data": 5, "parity": 2, "disk_size": 44 * MIB}
@@ -72,6 +73,13 @@ def list_different_blocks(volumes):
     return [(name, offset) for name, expected in expected_volumes.items()
             for offset in range(0, len(expected), BLOCK_SIZE)
             if volumes[name][offset:offset + BLOCK_SIZE] != expected[offset:offset + BLOCK_SIZE]]
+
+
+def start_guest(uri, host):
+    """For the creation of the archives of formats 3 and 4, whose programs expect a start notification."""
+    client = RawClient(uri, source_host=host)
+    assert RawClient(f"{uri}+start", source_host=host).socket.recv(1) == b""
+    return client
 
 
 def connect_volume(cluster, name):

@@ -7,7 +7,7 @@ import time
 import nbd
 import pytest
 
-from client_support import QemuClient
+from client_support import QemuClient, attach_manually
 from daemon_support import run_json, start_configured_cluster
 from harness import MIB, find_free_port, run_program, wait_until
 
@@ -98,7 +98,8 @@ def test_psk_identity_reaches_only_its_own_volumes(psk_cluster, work_directory):
 
 
 def test_printed_qemu_settings_work_with_a_psk(psk_cluster, work_directory):
-    text = run_json(psk_cluster, "volume", "show", "bob-db")["qemu_arguments"]
+    psk_cluster.run_admin("volume", "attach", "bob-db", "--label", "vm1", "--address", "127.0.0.1")
+    text = run_json(psk_cluster, "volume", "show", "bob-db", "--label", "vm1")["qemu_arguments"]
     words = shlex.split(text.replace("\\\n", "").replace("/etc/pki/qemu", str(work_directory)))
     run_program("qemu-io", "--object", words[1], "--image-opts", words[3],
                 "-c", "write -P 2 0 1M", "-c", "read -P 2 0 1M")
@@ -212,10 +213,11 @@ def test_read_only_export_refuses_every_change(start_cluster, work_directory):
     assert reader.pread(4096, 0) == BLOCK
 
 
-def test_single_writer_fences_the_older_connection_and_its_delayed_writes(start_cluster, work_directory):
+def test_new_connection_of_an_attachment_discards_the_delayed_writes_of_the_older_one(start_cluster, work_directory):
     cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
                                        "[volume.db]\nsingle_writer = true\nmax_iops = 20")
-    uri = cluster.create_volume("db", "4MiB") + "+vm1"
+    cluster.create_volume("db", "4MiB")
+    uri = attach_manually(cluster)
     old_client = connect_client(uri)
     assert not old_client.can_multi_conn()
     for _ in range(20):

@@ -7,6 +7,7 @@ from pathlib import Path
 import nbd
 import pytest
 
+from client_support import HOSTS, attach_manually
 from daemon_support import run_json
 from format_reader import BLOCK_SIZE, read_superblock
 from harness import MIB, run_ecvol, verify_pattern, wait_until, write_pattern
@@ -87,16 +88,17 @@ def test_damaged_catalog_does_not_stop_new_writers_of_an_intact_volume(start_clu
     cluster.create_volume("lost", "8MiB")
     uri = cluster.create_volume("db", "8MiB")
     write_pattern(uri, 7)
-    wait_until(lambda: run_json(cluster, "volume", "show", "db")["writer"] is None, "the release of the writer")
     cluster.run_verb("stop", "controller0")
     for copy in (0, 1):
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xee" * BLOCK_SIZE, is_parity=True)
     start_controller(cluster)
     assert cluster.get_status()["is_catalog_damaged"]
-    for value in (8, 9):
-        write_pattern(f"{uri}+client{value}", value)
+    write_pattern(uri, 8)
+    for value in (9, 10):
+        write_pattern(attach_manually(cluster, f"client{value}"), value)
         verify_pattern(uri, value)
+        cluster.run_admin("volume", "evict", "db")
 
 
 def test_holder_outlasts_a_crash_while_the_catalog_is_damaged(start_cluster):
@@ -125,7 +127,7 @@ def test_damaged_row_of_the_catalog_admits_only_the_stored_holders_of_a_name(sta
     cluster.create_volume("lost", "8MiB")
     uri = cluster.create_volume("db", "8MiB")
     write_pattern(uri, 7)
-    holder = RawClient(f"{uri}+holder")
+    holder = RawClient(uri)
     cluster.run_verb("stop", "controller0")
     holder.close()
     for copy in (0, 1):
@@ -135,21 +137,21 @@ def test_damaged_row_of_the_catalog_admits_only_the_stored_holders_of_a_name(sta
     edit_catalog_block(cluster, 2, 0, lambda block: b"\xff" * BLOCK_SIZE)
     start_controller(cluster)
     with pytest.raises(ConnectionError):
-        RawClient(f"{uri}+other")
-    verify_pattern(f"{uri}+holder", 7)
+        RawClient(uri, source_host=HOSTS[0])
+    verify_pattern(uri, 7)
     verify_pattern(run_json(cluster, "volume", "show", "db")["uri"], 7)
 
 
 def test_lost_header_admits_only_the_stored_holders_of_a_name(start_cluster):
     cluster = start_cluster(data=2, parity=1)
     uri = cluster.create_volume("db", "8MiB")
-    former_holder = RawClient(f"{uri}+former")
+    former_holder = RawClient(uri, source_host=HOSTS[0])
     cluster.run_verb("stop", "controller0")
     former_holder.close()
     start_controller(cluster)
     cluster.run_admin("volume", "delete", "db")
     write_pattern(cluster.create_volume("db", "8MiB"), 7)
-    holder = RawClient(f"{uri}+holder")
+    holder = RawClient(uri)
     cluster.run_verb("stop", "controller0")
     holder.close()
     for copy in (0, 1):
@@ -158,12 +160,12 @@ def test_lost_header_admits_only_the_stored_holders_of_a_name(start_cluster):
     start_controller(cluster)
     assert cluster.get_status()["is_catalog_damaged"]
     with pytest.raises(ConnectionError):
-        RawClient(f"{uri}+former")
-    verify_pattern(f"{uri}+holder", 7)
+        RawClient(uri, source_host=HOSTS[0])
+    verify_pattern(uri, 7)
     verify_pattern(run_json(cluster, "volume", "show", "db")["uri"], 7)
     cluster.run_admin("catalog", "restore", "--accept-data-loss")
     assert run_json(cluster, "volume", "show", "db")["former_name_holders"] == []
-    verify_pattern(f"{uri}+other", 7)
+    assert RawClient(uri, source_host=HOSTS[1]).read_range(0, 1) == b"\7"
 
 
 def test_damaged_catalog_of_format_version_1_records_the_holders_of_intact_volumes(start_cluster):
@@ -185,12 +187,12 @@ def test_damaged_catalog_of_format_version_1_records_the_holders_of_intact_volum
     assert list_different_blocks(read_volumes(cluster)) == []
 
 
-def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_cluster):
+def test_damaged_row_of_the_catalog_serves_its_attachment_and_changes_none_until_it_is_restored(start_cluster):
     cluster = start_cluster(data=2, parity=1)
     cluster.create_volume("lost", "8MiB")
-    uri = cluster.create_volume("db", "8MiB")
-    former_writer = RawClient(f"{uri}+vm1", source_host="127.0.0.2")
-    former_writer.write_range(0, bytes(BLOCK_SIZE))
+    cluster.create_volume("db", "8MiB")
+    uri = attach_manually(cluster)
+    write_pattern(uri, 7)
     cluster.run_verb("stop", "controller0")
     for copy in (0, 1):
         edit_catalog_block(cluster, 1, copy, lambda block: b"\xff" * BLOCK_SIZE)
@@ -199,15 +201,14 @@ def test_eviction_lets_a_successor_write_while_the_catalog_is_damaged(start_clus
     edit_catalog_block(cluster, 2, 0, lambda block: b"\xff" * BLOCK_SIZE)
     start_controller(cluster)
     assert cluster.get_status()["is_catalog_damaged"]
-    successor = RawClient(run_json(cluster, "volume", "show", "db", "--label", "vm1")["uri"])
-    successor.send_write(0, b"\1" * BLOCK_SIZE)
-    assert successor.receive_error() == errno.EPERM
-    assert "volume evict db --client 127.0.0.2+vm1" in cluster.run_admin("events").stdout
-    cluster.run_admin("volume", "evict", "db", "--client", "127.0.0.2+vm1")
-    successor.write_range(0, b"\1" * BLOCK_SIZE)
-    former_writer = RawClient(f"{uri}+vm1", source_host="127.0.0.2")
-    former_writer.send_write(0, bytes(BLOCK_SIZE))
-    assert former_writer.receive_error() == errno.EPERM
+    assert "catalog is damaged" in cluster.run_admin("volume", "evict", "db", expected_status=1).stderr
+    assert RawClient(uri).write_value(1) == 0
+    assert RawClient(uri.removesuffix("+vm1")).write_value(2) == errno.EPERM
+    cluster.run_admin("catalog", "restore", "--accept-data-loss")
+    cluster.run_admin("volume", "evict", "db")
+    assert RawClient(attach_manually(cluster, "vm2")).write_value(3) == 0
+    with pytest.raises(ConnectionError):
+        RawClient(uri)
 
 
 def test_rename_and_protection_survive_a_restart(cluster):

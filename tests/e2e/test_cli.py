@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
+from client_support import get_block_device
 from daemon_support import list_event_types, run_json
 from harness import (BIN_DIRECTORY, MIB, find_free_port, run_ecvol, run_program, verify_pattern, wait_until,
                      write_pattern)
@@ -99,10 +100,12 @@ def test_volume_life_cycle(cluster):
     wait_until(lambda: cluster.get_status()["free_bytes"] == free_bytes, "the capacity to be free")
 
 
-def test_printed_qemu_settings_open_the_volume(cluster):
+def test_printed_qemu_settings_open_the_volume(cluster, agent):
     write_pattern(cluster.create_volume("db", "8MiB"), 9)
-    words = shlex.split(run_json(cluster, "volume", "show", "db")["qemu_arguments"].replace("\\\n", ""))
-    block_device = words[words.index("-blockdev") + 1]
+    volume = run_json(cluster, "volume", "show", "db", "--agent-socket", agent.socket)
+    verify_pattern(volume["agent_uri"], 9)
+    assert f"<host transport='unix' socket='{agent.socket}'/>" in volume["libvirt_xml"]
+    block_device = get_block_device(volume)
     assert "reconnect-delay=" in block_device
     run_program("qemu-io", "--image-opts", block_device, "-c", "read -P 9 0 1M")
 

@@ -77,9 +77,10 @@ def test_volume_list_shows_limits_mode_and_protection(cluster):
                       "--read-only")
     cluster.run_admin("volume", "protect", "db")
     cluster.run_admin("volume", "create", "web", "--size", "1MiB", "--single-writer")
+    cluster.run_admin("volume", "attach", "web", "--label", "vm1", "--address", "192.0.2.1")
     rows = [line.split() for line in cluster.run_admin("volume", "list").stdout.splitlines()]
-    assert rows[1][-5:] == ["read-only", "500", "40.0", "MB/s", "yes"]
-    assert rows[2][-4:] == ["single-writer", "-", "-", "no"]
+    assert rows[1][-6:] == ["read-only", "500", "40.0", "MB/s", "yes", "-"]
+    assert rows[2][-5:] == ["single-writer", "-", "-", "no", "192.0.2.1"]
     assert [volume["max_iops"] for volume in run_json(cluster, "volume", "list")] == [500, 0]
 
 

@@ -24,6 +24,7 @@ def get_volume_statistics(cluster):
 def test_deep_queues_on_slow_disks_fail_nothing_and_do_not_block_a_light_tenant(start_cluster):
     cluster = start_cluster()
     heavy_uri, light_uri = cluster.create_volume("heavy", "64MiB"), cluster.create_volume("light", "4MiB")
+    cluster.run_admin("volume", "set", "heavy", "--shared")
     light_client = RawClient(light_uri)
     RawClient(heavy_uri).write_range(0, b"\1" * 32 * MIB)
     light_client.write_range(0, b"\2" * 4096)

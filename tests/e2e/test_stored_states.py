@@ -9,14 +9,13 @@ import json
 import nbd
 import pytest
 
+from client_support import HOSTS, attach_manually, restart_controller, show_volume
 from format_reader import BLOCK_SIZE, SetReader
 from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, wait_until
 from raw_client import RawClient
 from stored_set import (MEMBER_COUNT, PHASE_COUNT, connect_volume, create_filled_cluster, get_expected_volumes,
                         list_different_blocks, load_images, read_images, read_volumes, remove_addresses,
-                        start_on_images, store_images, write_phase)
-from test_single_writer import HOSTS, restart_controller, show_volume, start_guest, write_value
-from test_writer_processes import check_write_access
+                        start_guest, start_on_images, store_images, write_phase)
 
 REPLACED_MEMBER, ABSENT_MEMBER = 1, 4
 UNREADABLE_MEMBERS = (2, 3)
@@ -94,34 +93,35 @@ def test_copy_and_catch_up_resume_after_a_degraded_stop(start_cluster):
     verify_redundancy(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=PermissionError, reason="it looks like the fenced guest at another address")
-def test_guest_that_grew_its_disk_beside_a_fence_writes_after_the_upgrade(start_cluster):
-    cluster = start_on_images(start_cluster, load_images("3_guest"))
-    cluster.run_verb("restart", "controller0")
-    cluster.wait_for_state("healthy")
-    assert (show_volume(cluster)["writer"], show_volume(cluster)["fenced_clients"]) == (None, [f"{HOSTS[0]}+vm1"])
-    check_write_access(RawClient(f"{cluster.uri}/db+vm1", source_host=HOSTS[1]))
-
-
-def upgrade_set_with_unwritten_guest(start_cluster):
-    cluster = start_on_images(start_cluster, load_images("3_unwritten_guest"))
+def upgrade_stored_set(start_cluster, suffix):
+    cluster = start_on_images(start_cluster, load_images(suffix))
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("healthy")
     return cluster
 
 
-def test_guest_from_before_the_upgrade_keeps_a_protected_volume_until_its_eviction(start_cluster):
-    cluster = upgrade_set_with_unwritten_guest(start_cluster)
-    export_uri = f"{cluster.uri}/db+other"
-    program = RawClient(export_uri)  # This handshake loads the record before the volume is protected, and stores it.
-    cluster.run_admin("volume", "protect", "db")
-    assert write_value(program, 1) == errno.EPERM
+def test_guest_that_its_set_had_released_writes_once_it_is_attached(start_cluster):
+    """The guest has grown its disk, which 3.0.0 took for its exit."""
+    cluster = upgrade_stored_set(start_cluster, "3_guest")
+    uri = f"{cluster.uri}/db+vm1"
+    refusal = run_program("qemu-img", "info", uri, expected_status=1).stderr
+    assert "ecvol volume attach db --label vm1 --address 127.0.0.1" in refusal
+    attach_manually(cluster, "vm1", HOSTS[1])
+    assert RawClient(uri, source_host=HOSTS[1]).write_value(2) == 0
+    with pytest.raises(ConnectionError):
+        RawClient(uri, source_host=HOSTS[0])
+
+
+def test_guest_that_has_not_written_keeps_its_volume_through_the_upgrade_until_it_is_detached(start_cluster):
+    cluster = upgrade_stored_set(start_cluster, "3_unwritten_guest")
+    uri = f"{cluster.uri}/db"
     restart_controller(cluster)
-    assert write_value(RawClient(export_uri), 1) == errno.EPERM
-    for verb in ("evict", "readmit"):
-        cluster.run_admin("volume", verb, "db", "--client", f"{HOSTS[0]}+vm1")
+    assert "manual attachment vm1" in cluster.run_admin("volume", "delete", "db", expected_status=1).stderr
+    assert RawClient(uri).write_value(1) == errno.EPERM
+    assert RawClient(f"{uri}+vm1", source_host=HOSTS[0]).write_value(2) == 0
+    cluster.run_admin("volume", "detach", "db", "--attachment", "vm1")
     restart_controller(cluster)
-    assert write_value(RawClient(export_uri), 1) == 0
+    assert show_volume(cluster)["attachments"] == [] and RawClient(uri).write_value(3) == 0
 
 
 def create_unwritten_guest_archive():
@@ -138,7 +138,7 @@ def create_guest_archive():
         uri = cluster.create_volume("db", BLOCK_SIZE) + "+vm1"
         for host in HOSTS:
             old_node = start_guest(uri, host)
-            assert write_value(old_node, 1) == 0
+            assert old_node.write_value(1) == 0
         cluster.run_admin("volume", "resize", "db", "--size", 2 * BLOCK_SIZE)
         new_node = RawClient(uri, source_host=HOSTS[1])
         old_node.disconnect()

@@ -11,16 +11,15 @@ import struct
 import pytest
 
 from checksum_reader import ChecksumReader
+from client_support import HOSTS, show_volume
 from daemon_support import list_event_types, run_json
 from format_reader import (BLOCK_SIZE, DIRTY, DISCARDED, INTACT, LOST, REPAIRABLE, RESTORABLE, UNREADABLE, SetReader,
                            compute_crc, read_superblock)
 from harness import BIN_DIRECTORY, MIB, run_program, wait_until, write_pattern
-from raw_client import RawClient
+from raw_client import WRITE, RawClient, encode_request
 from stored_set import (MEMBER_COUNT, PHASE_COUNT, connect_volume, create_filled_cluster, get_expected_volumes,
                         list_different_blocks, load_images, read_images, read_volumes, remove_addresses,
-                        start_on_images, store_images, write_phase)
-from test_single_writer import HOSTS, start_guest, write_value
-from test_writer_processes import write_from_node
+                        start_guest, start_on_images, store_images, write_phase)
 
 REPLACED_MEMBER = 1
 FIRST_REPLACEMENT, SECOND_REPLACEMENT = MEMBER_COUNT, MEMBER_COUNT + 1  # Indexes of disks.
@@ -79,7 +78,7 @@ def test_either_former_disk_of_a_stored_set_returns(start_cluster, former_disk, 
 def test_documented_format_reads_the_writer_record():
     reader = SetReader(load_images("4_former_disks"))
     attributes = next(attributes for index in itertools.count(1)
-                      for _, _, name, attributes, _ in reader.read_volume_entries(index) if name == b"db")
+                      for _, _, name, attributes, _, _ in reader.read_volume_entries(index) if name == b"db")
 
     def read_words(key):
         return [word for word, in struct.iter_unpack("<I", base64.b64decode(attributes[key]))]
@@ -92,17 +91,16 @@ def test_documented_format_reads_the_writer_record():
     assert attributes[b"started_guests"] == b"127.0.0.1+reader\to"
 
 
-def test_stored_set_keeps_its_writer_and_its_fences(start_cluster):
+def test_writer_of_a_stored_set_keeps_its_export_name_and_no_other_client_writes(start_cluster):
     cluster = start_stored_set(start_cluster, "4_former_disks")
     uri = f"{cluster.uri}/db"
-    assert write_from_node(RawClient(f"{uri}+vm1", source_host=HOSTS[1]), REPLACED_NODE) == errno.EPERM
-    assert write_value(RawClient(f"{uri}+other"), 1) == errno.EPERM
-    # Without a writer, only its fence refuses a client.
-    cluster.run_admin("volume", "evict", "db")
-    assert write_value(RawClient(f"{uri}+vm1", source_host=HOSTS[0]), 1) == errno.EPERM
-    for label in ("job0", f"job{FENCE_COUNT - 1}", "evicted0", f"evicted{FENCE_COUNT - 1}"):
-        assert write_value(RawClient(f"{uri}+{label}"), 1) == errno.EPERM, label
-    assert write_value(RawClient(f"{uri}+new"), 1) == 0
+    assert [(entry["id"], entry["host"]) for entry in show_volume(cluster)["attachments"]] == [("vm1", HOSTS[1])]
+    writer = RawClient(f"{uri}+vm1", source_host=HOSTS[1])
+    assert writer.write_value(2) == 0
+    assert RawClient(uri).write_value(3) == errno.EPERM
+    for label, host in (("vm1", HOSTS[0]), ("job0", "127.0.0.1"), ("evicted0", "127.0.0.1")):
+        with pytest.raises(ConnectionError):
+            RawClient(f"{uri}+{label}", source_host=host)
 
 
 def test_documented_format_reads_the_marks_of_bad_blocks():
@@ -164,14 +162,17 @@ def fill_writer_record(cluster):
     """Returns the clients, whose connections must stay open until the crash."""
     uri = cluster.create_volume("db", BLOCK_SIZE)
     for index in range(FENCE_COUNT):
-        assert write_value(RawClient(f"{uri}+evicted{index}"), 1) == 0
+        assert RawClient(f"{uri}+evicted{index}").write_value(1) == 0
         cluster.run_admin("volume", "evict", "db")
     for index in range(FENCE_COUNT):
-        assert write_value(RawClient(f"{uri}+job{index}"), 1) == 0
+        assert RawClient(f"{uri}+job{index}").write_value(1) == 0
     clients = []
     for host, node_index in zip(HOSTS, (REPLACED_NODE, WRITER_NODE)):
         clients.append(start_guest(f"{uri}+vm1", host))
-        assert write_from_node(clients[-1], node_index) == 0
+        # A cookie of QEMU 7.2 is the address of its block node.
+        cookie = 0x550000000000 + (node_index << 16)
+        clients[-1].socket.sendall(encode_request(WRITE, 0, BLOCK_SIZE, cookie) + bytes(BLOCK_SIZE))
+        assert clients[-1].receive_error() == 0
     return [*clients, RawClient(f"{uri}+reader")]
 
 

@@ -46,7 +46,7 @@ def test_slow_reader_does_not_hold_up_the_writer(start_cluster, work_directory):
     cluster = start_configured_cluster(start_cluster, work_directory / "ecvold.toml",
                                        "nbd.max_bytes_per_export = '32MiB'\nnbd.transfer_timeout = '10m'")
     uri = cluster.create_volume("db", "32MiB")
-    writer, reader = RawClient(f"{uri}+vm1"), RawClient(f"{uri}+backup")
+    writer, reader = RawClient(uri), RawClient(uri)
     reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * 1024)
     reader.socket.sendall(encode_request(READ, 0, 32 * MIB))
     assert reader.receive_error() == 0
@@ -148,15 +148,19 @@ def test_blocked_log_does_not_hold_up_a_volume(cluster, work_directory):
     os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
     port, socket_path = find_free_port(), work_directory / "admin.sock"
     command = [BIN_DIRECTORY / "ecvold", "--listen", f"127.0.0.1:{port}", "--socket", socket_path,
-               *(disk["uri"] for disk in cluster.disks[:6])]
+               "--set=nbd.transfer_timeout=1s", *(disk["uri"] for disk in cluster.disks[:6])]
     with subprocess.Popen(command, stderr=write_end) as process:
         try:
             wait_until(lambda: run_ecvol("--socket", socket_path, "volume", "list",
                                          expected_status=None).returncode == 0, "the controller")
-            replaced_client, client = (RawClient(f"nbd://127.0.0.1:{port}/db+vm1") for _ in range(2))
-            with pytest.raises(ConnectionError):  # The close is logged.
-                replaced_client.write_range(0, b"\1" * 4096)
-            assert client.read_range(0, 4096) == bytes(4096)
+            stalled_client, outdated_client, client = (RawClient(f"nbd://127.0.0.1:{port}/db") for _ in range(3))
+            client.write_range(0, b"\1" * 4096)
+            client.disconnect()
+            stalled_client.socket.sendall(encode_request(WRITE, 0, 4096))
+            for wait_for_close in (stalled_client.receive_error, lambda: outdated_client.write_value(2)):
+                with pytest.raises(ConnectionError):  # The close is logged.
+                    wait_for_close()
+            assert RawClient(f"nbd://127.0.0.1:{port}/db").read_range(0, 4096) == b"\1" * 4096
         finally:
             process.kill()
             os.close(read_end)

@@ -1,4 +1,4 @@
-"""Which clients reach a volume and write to it, its stored settings, and its statistics."""
+"""Which clients reach a volume, its stored settings, and its statistics."""
 
 import json
 import shlex
@@ -10,30 +10,23 @@ from contextlib import ExitStack
 import nbd
 import pytest
 
-from client_support import QemuClient, get_block_device
+from client_support import QemuClient, attach_manually, get_block_device, restart_controller, show_volume
 from daemon_support import fetch_url, list_event_types, run_json, start_configured_cluster
 from harness import MIB, run_program, verify_pattern, wait_until, write_pattern
 from raw_client import RawClient
-from relay import Relay
 
 DEVICE_PATH = "/machine/peripheral-anon/device[0]/virtio-backend"
+GUEST_UUID = "00000000-0000-0000-0000-000000000abc"
 
 
 @pytest.fixture
-def host_arguments(cluster):
-    """The arguments of `volume show` for one virtual machine on each of two hosts."""
-    with Relay(cluster.uri, "127.0.0.2") as first, Relay(cluster.uri, "127.0.0.3") as second:
-        yield [("--label", "vm1", "--address", relay.address) for relay in (first, second)]
-
-
-@pytest.fixture
-def start_qemu(cluster, work_directory, host_arguments):
+def start_qemu(cluster, work_directory):
     with ExitStack() as stack:
-        def start_client(*show_arguments, block_device=None, host_index=None):
-            if host_index is not None:
-                show_arguments = host_arguments[host_index]
+        def start_client(block_device=None):
+            """Without `block_device`, it uses the printed settings of a manual attachment."""
             if block_device is None:
-                block_device = get_block_device(show_volume(cluster, *show_arguments))
+                attach_manually(cluster)
+                block_device = get_block_device(show_volume(cluster, "--label", "vm1"))
             client = QemuClient(block_device, work_directory / f"qemu{len(list(work_directory.iterdir()))}.txt")
             stack.callback(client.process.kill)
             return client
@@ -48,17 +41,8 @@ def cluster(start_cluster, work_directory):
     return cluster
 
 
-def show_volume(cluster, *arguments):
-    return run_json(cluster, "volume", "show", "db", *arguments)
-
-
-def restart_controller(cluster):
-    cluster.run_verb("restart", "controller")
-    cluster.wait_for_state("healthy")
-
-
 def test_idle_client_never_reaches_a_new_volume_of_the_same_name(cluster, start_qemu):
-    block_device = start_qemu().block_device
+    block_device = get_block_device(show_volume(cluster, "--label", "vm1")).replace("+vm1", "")
     client = start_qemu(block_device=block_device.replace("reconnect-delay=120", "reconnect-delay=1"))
     restart_controller(cluster)
     cluster.run_admin("volume", "delete", "db")
@@ -114,24 +98,6 @@ def test_plain_name_is_reusable_after_its_client_has_ended(cluster, start_qemu, 
         write_pattern(cluster.create_volume("db", "8MiB"), value, MIB)
 
 
-def test_former_writer_stays_fenced_across_a_restart_and_readers_stay(cluster, start_qemu):
-    reader = nbd.NBD()
-    reader.connect_uri(f"{cluster.uri}/db")
-    first, second = start_qemu(host_index=0), start_qemu(host_index=1)
-    assert first.write_value(1) and second.write_value(2)
-    assert not first.write_value(3)
-    assert reader.pread(4096, 0) == b"\2" * 4096
-    assert {"writer_changed", "write_refused"} <= set(list_event_types(cluster))
-    assert [connection["role"] for connection in show_volume(cluster)["connections"]] == [
-        "read-write", "fenced", "writer"]
-
-    restart_controller(cluster)
-    assert not first.write_value(4)
-    assert second.write_value(5)
-    assert not first.write_value(6)
-    assert first.is_successful("read -P 5 0 4k")
-
-
 def test_writer_reconnects_after_a_restart_and_after_an_unnoticed_loss(cluster, start_qemu):
     client = start_qemu()
     assert client.write_value(1)
@@ -139,35 +105,6 @@ def test_writer_reconnects_after_a_restart_and_after_an_unnoticed_loss(cluster, 
     assert client.write_value(2)
     client.process.kill()
     assert start_qemu(block_device=client.block_device).write_value(3)
-    assert show_volume(cluster)["fenced_clients"] == []
-
-
-def test_indistinguishable_clients_never_both_write(cluster, start_qemu):
-    first = start_qemu()
-    second = start_qemu(block_device=first.block_device)
-    assert first.write_value(1) and second.write_value(2)
-    assert second.write_value(3)
-    assert not first.write_value(4)
-    wait_until(lambda: show_volume(cluster)["fenced_clients"], "the fence")
-    assert "duplicate_writer" in list_event_types(cluster)
-    restart_controller(cluster)
-    assert not first.write_value(4) and not second.write_value(5)
-    first.quit()
-    cluster.run_admin("volume", "readmit", "db")
-    assert second.write_value(6)
-
-
-@pytest.mark.parametrize("host_indexes", [(0, 1), (0, 0)])
-def test_volume_migrates_there_and_back(cluster, start_qemu, host_indexes):
-    source = start_qemu(host_index=host_indexes[0])
-    for index in (1, 0, 1):
-        destination = start_qemu(host_index=host_indexes[index])
-        assert source.write_value(1) and destination.write_value(2)
-        source.quit()
-        wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the source")
-        source = destination
-    restart_controller(cluster)
-    assert source.write_value(3)
 
 
 def run_monitor_command(socket_path, command):
@@ -180,14 +117,16 @@ def run_monitor_command(socket_path, command):
 
 @pytest.mark.skipif(not shutil.which("qemu-system-x86_64"), reason="needs qemu-system-x86")
 @pytest.mark.parametrize("is_idle_after_restart", [False, True])
-def test_virtual_machine_migrates_with_the_printed_settings(cluster, work_directory, host_arguments,
+def test_virtual_machine_migrates_with_the_printed_settings(cluster, work_directory, start_agent,
                                                             is_idle_after_restart):
+    agents = [start_agent(cluster) for _ in range(2)]
     with ExitStack() as stack:
         def start_machine(index, *arguments):
-            settings = show_volume(cluster, *host_arguments[index % 2])["qemu_arguments"].replace("\\\n", "")
+            settings = show_volume(cluster, "--agent-socket", agents[index % 2].socket)["qemu_arguments"]
             process = stack.enter_context(subprocess.Popen(
                 ["qemu-system-x86_64", "-accel", "tcg", "-m", "16", "-nodefaults", "-display", "none", "-qmp",
-                 f"unix:{work_directory}/qmp{index},server,nowait", *shlex.split(settings), *arguments]))
+                 f"unix:{work_directory}/qmp{index},server,nowait", "-uuid", GUEST_UUID,
+                 *shlex.split(settings.replace("\\\n", "")), *arguments]))
             stack.callback(process.kill)
             return process
 
@@ -205,31 +144,17 @@ def test_virtual_machine_migrates_with_the_printed_settings(cluster, work_direct
             restart_controller(cluster)
         for index in (1, 2):
             address = f"unix:{work_directory}/migration{index}"
+            agents[index % 2].expect_guest(GUEST_UUID)
             destination = start_machine(index, "-incoming", address)
             run_monitor_command(work_directory / f"qmp{index}", "info status")
             run_monitor_command(work_directory / f"qmp{index - 1}", f"migrate -d {address}")
             write_value(index)
-            assert show_volume(cluster)["writer"] == f"127.0.0.{2 + index % 2}+vm1"
+            assert [entry["state"] for entry in show_volume(cluster)["attachments"]] == ["revoked", "active"]
+            assert show_volume(cluster)["hosts"] == [f"host{1 + index % 2}"]
             source.terminate()
             source.wait(timeout=60)
-            if not (is_idle_after_restart and index == 1):
-                wait_until(lambda: show_volume(cluster)["fenced_clients"] == [], "the release of the source")
+            wait_until(lambda: len(show_volume(cluster)["attachments"]) == 1, "the detach of the source")
             source = destination
-
-
-def test_evicted_client_cannot_write_until_it_is_readmitted(cluster, start_qemu):
-    assert "no recorded writer" in cluster.run_admin("volume", "evict", "db", expected_status=1).stderr
-    client = start_qemu("--label", "vm1")
-    assert client.write_value(1)
-    assert "127.0.0.1+vm1" in cluster.run_admin("volume", "show", "db").stdout
-    assert "vm2" in cluster.run_admin("volume", "evict", "db", "--client", "vm2", expected_status=1).stderr
-    assert run_json(cluster, "volume", "evict", "db") == {"client": "127.0.0.1+vm1"}
-    assert show_volume(cluster)["connections"] == [] and "client_evicted" in list_event_types(cluster)
-    assert not client.write_value(2)
-    restart_controller(cluster)
-    assert not client.write_value(3)
-    cluster.run_admin("volume", "readmit", "db", "--client", "127.0.0.1+vm1")
-    assert client.write_value(4)
 
 
 def test_eviction_discards_a_write_that_waits_for_the_rate_limit(cluster):

@@ -46,7 +46,8 @@ class AttachmentSchedule {
   enum class Phase : uint8_t { kIncoming, kRunning, kMigrated, kReplaced, kEnded };
   struct Process {
     AttachEvent make_event() const {
-      return make_attach_event(pid, kind == Kind::kOtherGuest ? fmt::format("guest{}", pid) : guest, kind != Kind::kStart);
+      return make_attach_event(pid, kind == Kind::kOtherGuest ? fmt::format("guest{}", pid) : guest,
+                               kind != Kind::kStart);
     }
 
     uint32_t pid = 0;
@@ -116,7 +117,8 @@ class AttachmentSchedule {
   void release_process(Process& process) {
     if (process.kind == Kind::kDirect && !process.connection->is_closed()) process.connection->access->close();
     for (const Attachment& attachment : set_.get_stored_attachments()) {
-      if (attachment.process.pid == process.pid) set_.require_ok(set_.run_change(DetachEvent{{attachment.id}}).status());
+      if (attachment.process.pid == process.pid)
+        set_.require_ok(set_.run_change(DetachEvent{{attachment.id}}).status());
     }
   }
 
@@ -188,7 +190,8 @@ class AttachmentSchedule {
         started_value_ != write.value) {
       scheduler_.fail("write {} of process {} replaces the foreign value {}", write.value, process.pid, started_value_);
     }
-    if (process.source != nullptr && process.source->phase == Phase::kMigrated) process.source->phase = Phase::kReplaced;
+    if (process.source != nullptr && process.source->phase == Phase::kMigrated)
+      process.source->phase = Phase::kReplaced;
     started_value_ = write.value;
   }
 
@@ -233,14 +236,16 @@ class AttachmentSchedule {
 // --gtest_random_seed=N with --gtest_shuffle selects other seeds.
 TEST(AttachmentRandomTest, GuestsSeeOnlyTheirOwnWrites) {
   constexpr uint64_t kSeedCount = 200;
-  const uint64_t first_seed = kSeedCount * (GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0);
+  const uint64_t first_seed =
+      kSeedCount * (GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0);
   Counters totals;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
     AttachmentSchedule schedule(seed);
     schedule.run_steps(1000);
     for (const auto& [name, count] : schedule.get_counters()) totals[name] += count;
   }
-  for (const char* name : {"migrations", "direct_writes", "attached_writes"}) EXPECT_GT(totals[name], kSeedCount / 4) << name;
+  for (const char* name : {"migrations", "direct_writes", "attached_writes"})
+    EXPECT_GT(totals[name], kSeedCount / 4) << name;
 }
 
 }  // namespace

@@ -58,7 +58,8 @@ TEST_P(AttachmentCrashTest, ListIsOldOrNewAndNewOnceItHasHadAnEffect) {
     ServedConnection* const destination = set.open_connection("process2").value_or(nullptr);
     set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo&) { ++observed_count; });
     const std::function<bool()> has_succeeded = start_change(set, destination);
-    ASSERT_TRUE(set.get_scheduler().run_until([&] { return observed_count >= operation_count || has_succeeded(); }, 5s));
+    ASSERT_TRUE(
+        set.get_scheduler().run_until([&] { return observed_count >= operation_count || has_succeeded(); }, 5s));
     is_acknowledged = has_succeeded();
     const bool has_closed_source = source != nullptr && source->is_closed();
     set.crash_and_discard_caches();

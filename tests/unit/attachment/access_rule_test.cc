@@ -40,7 +40,8 @@ std::string format_state(const AccessState& state) {
 
 std::vector<AccessEvent> list_events(const AccessState& state) {
   std::vector<AccessEvent> events = {EvictEvent(), LoadEvent{"db", !state.is_shared, state.attachments},
-                                     AttachEvent{make_manual_attachment("a")}, AttachEvent{make_manual_attachment("b")}};
+                                     AttachEvent{make_manual_attachment("a")},
+                                     AttachEvent{make_manual_attachment("b")}};
   for (const Attachment& attachment : {make_attachment(1, "guest"), make_attachment(2, "guest")}) {
     for (const bool is_incoming : {false, true}) events.emplace_back(AttachEvent{attachment, is_incoming});
   }
@@ -177,7 +178,8 @@ TEST_F(AccessRuleCaseTest, SharedVolumeAdmitsEveryWriterUpToTheLimit) {
 
 TEST_F(AccessRuleCaseTest, AttachByANameThatTheVolumeHasLostFails) {
   EXPECT_TRUE(absl::IsNotFound(run_event(state, AttachEvent{make_attachment(1, ""), false, "old"}).status()));
-  EXPECT_TRUE(run_event(state, AttachEvent{make_attachment(1, ""), false, "db"})->selected_attachments[0].is_name_holder);
+  EXPECT_TRUE(
+      run_event(state, AttachEvent{make_attachment(1, ""), false, "db"})->selected_attachments[0].is_name_holder);
 }
 
 }  // namespace

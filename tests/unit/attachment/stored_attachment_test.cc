@@ -7,7 +7,8 @@ namespace ecvol {
 namespace {
 
 Layout make_catalog_layout() {
-  return {.data_count = 2, .strip_block_count = 2, .extent_stripe_count = 2, .extent_count = 64, .max_volume_count = 16};
+  return {
+      .data_count = 2, .strip_block_count = 2, .extent_stripe_count = 2, .extent_count = 64, .max_volume_count = 16};
 }
 
 std::optional<CatalogBlock> encode_and_decode(const AttachmentList& attachments) {
