@@ -8,7 +8,7 @@ import shutil
 import sys
 from pathlib import Path
 
-JOURNAL_LINK_PATTERN = re.compile(r"\[([^][]*)\]\((?:\.\./)?journal/[^)]*\)")
+JOURNAL_LINK_PATTERN = re.compile(r"\[([^][]*)\]\((?:\.\./)?journal\b[^)]*\)")
 
 
 def main() -> None:

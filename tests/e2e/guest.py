@@ -11,14 +11,6 @@ NBD_PROXY_HOST = "10.0.2.100"
 STATUS_PATTERN = re.compile(r"exit_status=(\d+)\n")
 
 
-def format_drive(uri: str) -> str:
-    """I/O errors reach the guest, where the test notices them."""
-    address = urlsplit(uri)
-    return (f"if=virtio,format=raw,discard=unmap,werror=report,rerror=report,file.driver=nbd,file.server.type=inet,"
-            f"file.server.host={address.hostname},file.server.port={address.port},file.export={address.path[1:]},"
-            f"file.reconnect-delay=60")
-
-
 class Guest:
     def __init__(self, directory: Path, qemu_arguments: list[str]) -> None:
         directory.mkdir()
@@ -57,12 +49,13 @@ class Guest:
 
 
 class VolumeGuest(Guest):
-    """Boots from the first of `volume_uris`. Its network reaches only their NBD server, at NBD_PROXY_HOST."""
+    """Boots from the first of `volume_uris`. Its network reaches only `controller_uri`, at NBD_PROXY_HOST."""
 
-    def __init__(self, directory: Path, volume_uris: list[str]) -> None:
-        forward = f"tcp:{NBD_PROXY_HOST}:10809-cmd:socat STDIO TCP:{urlsplit(volume_uris[0]).netloc}"
+    def __init__(self, directory: Path, volume_uris: list[str], controller_uri: str) -> None:
+        forward = f"tcp:{NBD_PROXY_HOST}:10809-cmd:socat STDIO TCP:{urlsplit(controller_uri).netloc}"
         arguments = ["-accel", "tcg", "-smp", "2", "-m", "1024", "-no-reboot",
                      "-nic", f"user,model=virtio-net-pci,restrict=on,guestfwd={forward}"]
         for uri in volume_uris:
-            arguments += ["-drive", format_drive(uri)]
+            # I/O errors reach the guest, where the test notices them.
+            arguments += ["-drive", f"if=virtio,format=raw,discard=unmap,werror=report,rerror=report,file={uri}"]
         super().__init__(directory, arguments)

@@ -26,13 +26,14 @@ def cluster(start_cluster):
 
 
 @pytest.fixture
-def boot_guest(cluster, work_directory):
+def boot_guest(cluster, agent, work_directory):
     root_uri = cluster.create_volume("root", "1GiB")
     run_program("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", os.environ["ECVOL_GUEST_IMAGE"], root_uri)
     guests: list[Guest] = []
 
-    def boot_new_guest(*data_uris):
-        guests.append(VolumeGuest(work_directory / f"guest{len(guests)}", [root_uri, *data_uris]))
+    def boot_new_guest(*data_names):
+        uris = [agent.get_uri(name) for name in ("root", *data_names)]
+        guests.append(VolumeGuest(work_directory / f"guest{len(guests)}", uris, cluster.uri))
         guests[-1].wait_for_command("boot")
         return guests[-1]
 
@@ -75,7 +76,7 @@ def copy_and_check_file_system(uri, path, offset=0):
 
 def test_database_survives_disk_loss_rebuild_and_controller_crash(cluster, boot_guest, work_directory):
     data_uri = cluster.create_volume("database", "1GiB")
-    guest = boot_guest(data_uri)
+    guest = boot_guest("database")
     start_database_load(guest)
     wait_for_commits(guest)
 
@@ -98,7 +99,7 @@ def test_database_survives_disk_loss_rebuild_and_controller_crash(cluster, boot_
         cluster.run_verb("kill", node)
     cluster.run_verb("restart", "controller")
     cluster.wait_for_state("degraded")
-    guest = boot_guest(data_uri)
+    guest = boot_guest("database")
     guest.run_command(f"mount /dev/vdb /mnt && rm /mnt/db/postmaster.pid && {START_DATABASE}")
     assert query_row(guest, f"SELECT count(*) FROM ledger WHERE id <= {commit_count} "
                             "AND payload = repeat(md5(id::text), 30)") == [str(commit_count)]
@@ -117,7 +118,7 @@ def test_database_survives_disk_loss_rebuild_and_controller_crash(cluster, boot_
 def test_kernel_nbd_client_runs_ext4_through_disk_loss(cluster, boot_guest, work_directory):
     uri = cluster.create_volume("kernel", "256MiB")
     guest = boot_guest()
-    guest.run_command(f"nbd-client {NBD_PROXY_HOST} /dev/nbd0 -name kernel -connections 2")
+    guest.run_command(f"nbd-client {NBD_PROXY_HOST} /dev/nbd0 -name kernel")
     guest.run_command("mkfs.ext4 -q /dev/nbd0 && mount /dev/nbd0 /mnt && head -c 32M /dev/urandom >/dev/shm/data")
     expected_digest = guest.run_command("sha256sum </dev/shm/data").split()[0]
     guest.run_command("cp /dev/shm/data /mnt/deleted && dd if=/dev/shm/data of=/mnt/buffered bs=1M conv=fsync")

@@ -1,34 +1,25 @@
-"""Runs the commands of docs/vm-hosts.md with libvirt and a real Linux guest. Run through scripts/test-vm."""
+"""A Linux guest under libvirt checks its disks through faults and the guide's recipes. Run through scripts/test-vm."""
 
 import os
 import re
+import signal
 import socket
-import subprocess
-import uuid
-from typing import Any
 
 import pytest
 
-from daemon_support import run_json
-from guide_support import read_sections
-from harness import BIN_DIRECTORY, run_program, wait_until
+from harness import MIB, run_program, wait_until
+from vm_host import SECTIONS, run_vm_hosts
 
 pytestmark = pytest.mark.skipif("ECVOL_GUEST_IMAGE" not in os.environ, reason="run through scripts/test-vm")
 
-DOMAIN = """<domain type='qemu'>
-  <name>vm1</name>
-  <uuid>{uuid}</uuid>
-  <memory unit='MiB'>512</memory>
-  <os><type arch='x86_64' machine='q35'>hvm</type><boot dev='hd'/><boot dev='cdrom'/></os>
-  <features><acpi/></features>
-  <devices>
-    <disk type='file' device='cdrom'><target dev='sda' bus='sata'/></disk>
-    <serial type='tcp'><source mode='connect' host='127.0.0.1' service='{port}'/><protocol type='raw'/></serial>
-  </devices>
-</domain>
-"""
-# As root, libvirtd would be the machine's system daemon.
-NOBODY: dict[str, Any] = {"user": "nobody", "group": "nogroup"} if os.geteuid() == 0 else {}
+SERIAL_PORT = "<serial type='tcp'><source mode='connect' host='127.0.0.1' service='{}'/><protocol type='raw'/></serial>"
+# Each iteration checks the number that the previous one wrote to each disk, bypassing the guest's cache.
+GUEST_LOAD = """n=0; while true; do for path in /probe /dev/vdb /dev/vdc; do
+  [ $n = 0 ] || [ "$(dd if=$path bs=4096 skip=$((n % 999)) count=1 iflag=direct status=none | head -n 1)" = $n ] ||
+    echo $path $n >>/dev/shm/errors;
+  echo $((n + 1)) | dd of=$path bs=4096 seek=$(((n + 1) % 999)) conv=sync,notrunc oflag=direct status=none ||
+    echo $path >>/dev/shm/errors;
+  done; n=$((n + 1)); echo >>/dev/shm/iterations; done &""".replace("\n", " ")
 
 
 def run_until_marker(send, stream, command):
@@ -61,83 +52,70 @@ class Console:
         return run_until_marker(lambda text: self.connection.sendall(text.encode() + b"\n"), self.stream, command)
 
 
-@pytest.fixture
-def libvirt_uris(work_directory):
-    """Two session daemons, which libvirt takes for two hosts."""
-    work_directory.chmod(0o755)
-    daemons, uris = [], []
-    for name in ("host1", "host2"):
-        home = work_directory / name
-        (home / "libvirt").mkdir(parents=True)
-        (home / "libvirt/libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
-        (home / "libvirt/qemu.conf").write_text('stdio_handler = "file"\nmax_core = 0\n')
-        if NOBODY:
-            run_program("chown", "-R", "nobody", home)
-        variables = {key: str(home) for key in ("HOME", "XDG_CONFIG_HOME", "XDG_RUNTIME_DIR", "XDG_CACHE_HOME")}
-        variables["PATH"] = "/usr/bin"
-        daemons.append(subprocess.Popen(["/usr/sbin/libvirtd"], env=variables, cwd=home, **NOBODY))
-        wait_until((home / "libvirt/libvirt-sock").exists, "libvirtd")
-        uris.append(f"qemu+unix:///session?socket={home}/libvirt/libvirt-sock")
-    yield uris
-    for daemon, uri in zip(daemons, uris):
-        run_program("virsh", "--connect", uri, "destroy", "vm1", expected_status=None)
-        daemon.terminate()
-        daemon.wait()
-
-
-def test_guide_for_vm_hosts(start_cluster, work_directory, libvirt_uris):
-    cluster, other_cluster = start_cluster(disk_size="4GiB"), start_cluster(disk_size="2GiB")
+def test_guest_keeps_its_data(start_cluster, work_directory):
+    cluster, other_cluster = start_cluster("--standby", disk_size="4GiB"), start_cluster(disk_size="2GiB")
     console = Console()
-    (work_directory / "vm1.xml").write_text(DOMAIN.format(uuid=uuid.uuid4(), port=console.listener.getsockname()[1]))
     run_program("qemu-img", "convert", "-f", "raw", "-O", "qcow2", os.environ["ECVOL_GUEST_IMAGE"],
                 work_directory / "debian.qcow2")
-    variables = {"PATH": f"{BIN_DIRECTORY}:{os.environ['PATH']}", "ECVOL_SOCKET": cluster.socket,
-                 "OTHER_SOCKET": other_cluster.socket, "LIBVIRT_DEFAULT_URI": libvirt_uris[0],
-                 "OTHER_HOST": libvirt_uris[1], "OTHER_HOST_ADDRESS": "127.0.0.1"}
-    sections = read_sections("vm-hosts.md")
-    with subprocess.Popen(["bash", "-euo", "pipefail"], cwd=work_directory, env=variables, text=True, bufsize=1,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as shell:
-        def run_on_host(commands):
-            return run_until_marker(lambda text: print(text, "\necho exit_status=0", file=shell.stdin), shell.stdout,
-                                    commands)
 
-        def write_marker(name):
-            console.run_command(f"echo {name} >>/markers && sync")
+    def check_load():
+        assert host.get_guest_state() == "running"
+        console.run_command(": >/dev/shm/iterations; until (($(wc -l </dev/shm/iterations) > 2)); do sleep 0.1; done")
+        assert console.run_command("touch /dev/shm/errors; cat /dev/shm/errors; dmesg | grep 'I/O error'; true") == ""
 
-        run_on_host(sections.pop("Shell functions"))
-        run_on_host(sections.pop("Provision from an image"))
-        assert run_json(cluster, "volume", "list")[0]["allocated_bytes"] < 2**30
-        run_on_host(sections.pop("Attach the volume"))
+    serial_port = SERIAL_PORT.format(console.listener.getsockname()[1])
+    with run_vm_hosts(work_directory, [cluster, other_cluster], serial_port) as hosts:
+        host = hosts[0]
+        host.run_section("Provision from an image")
         console.wait_for_boot()
         assert console.run_command("cat /sys/block/vda/queue/physical_block_size") == "4096"
-        cluster.run_verb("restart", "controller")
-        write_marker("restarted")
-        assert run_on_host("virsh domstate vm1") == "running"
+        for heading, target in (("Put a qcow2 image on a volume", "vdb"), ("Encryption", "vdc")):
+            host.run_section(heading)
+            console.run_command(f"until [ -b /dev/{target} ]; do sleep 0.1; done")
+        hosts[1].copy_secret()
+        console.run_command(GUEST_LOAD)
+        check_load()
 
-        console.run_command("while dd if=/dev/urandom of=/load count=512 conv=fsync status=none; do sleep 0.2; done &")
-        run_on_host(sections.pop("Grow a running guest's disk"))
-        wait_until(lambda: console.run_command("blockdev --getsize64 /dev/vda") == str(3 * 2**30), "the new size")
+        # The second fault makes controller0 active again.
+        for name, verb, undo_verb in (("controller0", "kill", "restart"), ("controller1", "pause", "resume")):
+            cluster.run_verb(verb, name)
+            check_load()
+            cluster.run_verb(undo_verb, name)
+        host.agents[0].kill_listener()
+        check_load()
+        host.agents[0].start_listener()
+        host.agents[0].signal_worker(host.get_guest_process_id(), signal.SIGKILL)
+        wait_until(lambda: host.get_guest_state() == "paused", "the guest's pause")
+        # Each disk's first request can fail while QEMU reconnects.
+        host.run_commands("for attempt in {1..8}; do virsh resume vm1; sleep 1; done; true")
+        check_load()
+
+        host.run_section("Grow a running guest's disk")
+        for name, target in (("data", "vdb"), ("private", "vdc")):
+            host.run_commands(f"ecvol volume resize {name} --size 160MiB && ecvol-agent grow vm1 {target}")
+        expected_sizes = [str(size * MIB) for size in (3072, 157, 158)]
+        wait_until(lambda: console.run_command("blockdev --getsize64 /dev/vd?").split() == expected_sizes, "the sizes")
         console.run_command("echo grown | dd of=/dev/vda bs=4096 seek=700000 conv=sync,fsync status=none")
+        console.run_command("echo saved >/markers && sync")
+        host.run_section("Back up a running guest")
+        host.run_section("Incremental backups")
+        host.run_commands("qemu-img convert -O raw vm1-monday/vda.qcow2 backup.img")
+        assert "saved" in host.run_commands(f"debugfs -R 'cat /markers' 'backup.img?offset={MIB}'")
 
-        run_on_host(sections.pop("Back up a running guest"))
-        run_on_host("qemu-img convert -O raw vm1-backup.qcow2 backup.img")
-        assert "restarted" in run_on_host(f"/sbin/debugfs -R 'cat /markers' 'backup.img?offset={2**20}'")
-
-        run_on_host(sections.pop("Migrate a running guest to another host"))
-        console.accept_connection()
-        write_marker("migrated")
-        cluster.run_admin("volume", "set", "vm1-root", "--max-iops", 20000, "--max-bandwidth", "4GB",
-                          "--identities", "alice,bob", "--read-only-identities", "backup")
-        old_volume = run_json(cluster, "volume", "show", "vm1-root")
-        run_on_host(sections.pop("Move a running guest's disk to another set"))
-        assert not sections and run_json(cluster, "volume", "list") == []
-        new_volume = run_json(other_cluster, "volume", "show", "vm1-root")
-        for key in ("max_iops", "max_bytes_per_second", "identities", "is_protected", "is_single_writer"):
-            assert old_volume[key] and new_volume[key] == old_volume[key], key
-        write_marker("moved")
-        console.run_command("kill -0 $!")
-
-        run_on_host("virsh destroy vm1 && virsh start vm1")
+        host.run_commands(f"""({SECTIONS["Migrate a running guest"].replace("--live", "--live --bandwidth 1")}) &
+            until [[ $(virsh domjobinfo vm1) == *"Data processed"* ]]; do sleep 0.1; done
+            virsh domjobabort vm1 && ! wait $!""")
+        console.listener.accept()[0].close()
+        check_load()
+        for destination in (hosts[1], hosts[0], hosts[1]):
+            host.run_section("Migrate a running guest")
+            host = destination
+            console.accept_connection()
+            check_load()
+        host.run_section("Move a running guest's disk to another set")
+        check_load()
+        console.run_command("echo moved >>/markers && sync")
+        host.run_commands("virsh destroy vm1 && virsh start vm1")
         console.wait_for_boot()
-        assert console.run_command("cat /markers").split() == ["restarted", "migrated", "moved"]
+        assert console.run_command("cat /markers").split() == ["saved", "moved"]
         assert console.run_command("dd if=/dev/vda bs=4096 skip=700000 count=1 status=none | head -n 1") == "grown"

@@ -280,6 +280,18 @@ TEST_F(HistoryCheckerTest, PauseExcusesOnlyItsOwnDurationAndNoError) {
   EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kLateReply, ViolationKind::kUnexpectedError));
 }
 
+TEST_F(HistoryCheckerTest, AgentMayHoldARequestUntilTheServiceMustResume) {
+  for (const Duration running_duration : {9s, 11s}) {
+    add_event(ConditionEvent{Condition::kControllerDown, true});
+    const int64_t write = send_write(0, 8);
+    advance_time(60s);
+    add_event(ConditionEvent{Condition::kControllerDown, false});
+    advance_time(running_duration);
+    add_reply(write);
+  }
+  EXPECT_THAT(get_violations({.limits = {.has_agent = true}}), ElementsAre(ViolationKind::kLateReply));
+}
+
 TEST_F(HistoryCheckerTest, CatchesRequestWithoutReply) {
   add_event(ConditionEvent{Condition::kExcessLoss, true});
   send_write(0, 8);

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "nbd/attachment_option.h"
 #include "unit/nbd/server_fixture.h"
 
 namespace ecvol::nbd {
@@ -82,15 +83,30 @@ class ClientTest : public ServerFixture {
   }
 
   // The test plays the server.
-  RawPeer connect_to_raw_server(const std::string& handshake = encode_server_handshake(kGiB)) {
+  RawPeer connect_to_raw_server(const std::string& handshake = encode_server_handshake(kGiB),
+                                NbdClientOptions options = {}) {
+    options.timeout = kTestTimeout;
     int sockets[2];
     ECVOL_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) == 0 && fcntl(sockets[1], F_SETFL, O_NONBLOCK) == 0);
     RawPeer peer{FileDescriptor(sockets[0])};
     peer.send_bytes(handshake);
-    auto result = loop.run_task(NbdClient::negotiate(FileDescriptor(sockets[1]), {.timeout = kTestTimeout}));
+    auto result = loop.run_task(NbdClient::negotiate(FileDescriptor(sockets[1]), options));
     if (result.ok()) client = std::move(*result);
     peer.receive_message<Uint32>();
     peer.receive_bytes(peer.receive_message<OptionHeader>().length);
+    return peer;
+  }
+
+  // With structured replies and probes.
+  RawPeer connect_as_agent(std::function<bool()> confirm_probe = [] { return true; }) {
+    std::string handshake = encode_server_handshake(kGiB);
+    handshake.insert(sizeof(Greeting),
+                     encode_messages(OptionReplyHeader{.option = kOptProbes, .type = kRepAck},
+                                     OptionReplyHeader{.option = kOptStructuredReply, .type = kRepAck},
+                                     OptionReplyHeader{.option = kOptSetMetaContext, .type = kRepAck}));
+    RawPeer peer =
+        connect_to_raw_server(handshake, {.uses_block_status = true, .confirm_probe = std::move(confirm_probe)});
+    for (int index = 0; index < 3; ++index) peer.receive_bytes(peer.receive_message<OptionHeader>().length);
     return peer;
   }
 
@@ -114,6 +130,77 @@ class ClientTest : public ServerFixture {
   TestLoop loop;
   std::unique_ptr<NbdClient> client;
 };
+
+TEST_F(ClientTest, ReceivesChunksAndProbesByteByByte) {
+  const RawPeer peer = connect_as_agent();
+  std::deque<TestRequest> requests;
+  std::vector<BlockDescriptor> descriptors;
+  requests.emplace_back(Command::kRead, 5, "xx");
+  requests.emplace_back(Command::kRead, 0, "x");
+  requests.emplace_back(Command::kBlockStatus, 0, "").descriptors = &descriptors;
+  submit_requests(requests);
+  const auto headers = peer.receive_message<std::array<RequestHeader, 3>>();
+  const std::string replies =
+      encode_messages(StructuredReplyHeader{.type = kReplyTypeError, .cookie = headers[1].cookie, .length = 8},
+                      Uint32(kErrorNoSpace), Uint16(2)) +
+      "no" +
+      encode_messages(Probe{.token = 7},
+                      StructuredReplyHeader{.type = kReplyTypeBlockStatus, .cookie = headers[2].cookie, .length = 12},
+                      Uint32(kAllocationContextId), BlockDescriptor{512, kStateHole},
+                      StructuredReplyHeader{.type = kReplyTypeOffsetData, .cookie = headers[0].cookie, .length = 10},
+                      Uint64(5)) +
+      "ab";
+  for (const char byte : replies) send_piece(peer, std::string(1, byte));
+  EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kOk);
+  EXPECT_EQ(requests[0].data, "ab");
+  EXPECT_EQ(requests[1].wait_for_result(), ErrorCode::kResourceExhausted);
+  EXPECT_EQ(requests[2].wait_for_result(), ErrorCode::kOk);
+  EXPECT_EQ(uint32_t{descriptors.at(0).length}, 512U);
+  const auto answer = peer.receive_message<RequestHeader>();
+  EXPECT_EQ(answer.get_command(), kCommandProbeAnswer);
+  EXPECT_EQ(uint64_t{answer.cookie}, 7U);
+}
+
+TEST_F(ClientTest, ChunkThatDoesNotFillAReadEndsTheConnection) {
+  struct Chunk {
+    uint16_t flags = kReplyFlagDone;
+    uint16_t type = kReplyTypeOffsetData;
+    uint32_t length = 10;
+    uint64_t offset = 0;
+  };
+  for (const Chunk& chunk : std::vector<Chunk>{{.flags = 0},
+                                               {.length = 9},
+                                               {.length = 11},
+                                               {.length = 4},
+                                               {.offset = 1},
+                                               {.type = kReplyTypeNone, .length = 0},
+                                               {.type = kReplyTypeError},
+                                               {.type = kReplyTypeBlockStatus, .length = 12}}) {
+    loop.run_function([this] { client.reset(); });
+    const RawPeer peer = connect_as_agent();
+    std::deque<TestRequest> requests;
+    requests.emplace_back(Command::kRead, 0, "xx");
+    submit_requests(requests);
+    const uint64_t cookie = peer.receive_message<RequestHeader>().cookie;
+    peer.send_bytes(
+        encode_messages(
+            StructuredReplyHeader{.flags = chunk.flags, .type = chunk.type, .cookie = cookie, .length = chunk.length},
+            Uint64(chunk.offset)) +
+        "abcdefgh");
+    EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kUnavailable);
+  }
+}
+
+TEST_F(ClientTest, UnconfirmedProbeGetsNoAnswer) {
+  const RawPeer peer = connect_as_agent([] { return false; });
+  std::deque<TestRequest> requests;
+  requests.emplace_back(Command::kFlush, 0, "");
+  submit_requests(requests);
+  peer.receive_message<RequestHeader>();
+  peer.send_bytes(encode_messages(Probe{.token = 1}));
+  EXPECT_TRUE(peer.wait_for_close());
+  EXPECT_EQ(requests[0].wait_for_result(), ErrorCode::kUnavailable);
+}
 
 TEST_F(ClientTest, PipelinesVectoredRequestsOfMixedSizes) {
   start_server();

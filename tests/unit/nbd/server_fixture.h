@@ -26,6 +26,7 @@ class RawPeer {
     setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
   }
 
+  int get_descriptor() const { return socket_.get(); }
   void send_bytes(const std::string& data) const {
     ASSERT_EQ(send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL), std::ssize(data));
   }

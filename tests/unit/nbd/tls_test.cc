@@ -1,8 +1,11 @@
 // STARTTLS against libnbd. The certificates come from GnuTLS's certtool.
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <gnutls/gnutls.h>
 
 #include <fstream>
 
+#include "nbd/client.h"
 #include "unit/nbd/server_fixture.h"
 
 namespace ecvol::nbd {
@@ -70,7 +73,25 @@ class TlsTest : public ServerFixture {
     return client;
   }
 
+  // Reads one block with this project's client.
+  ErrorCode read_with_client(const NbdClientTlsOptions& tls, const std::string& server_name = "127.0.0.1") {
+    return export_loop
+        .run_task(read_first_block({.export_name = "alice-volume",
+                                    .timeout = kTestTimeout,
+                                    .tls = {load_client_tls_credentials(tls).value(), server_name}}))
+        .code();
+  }
+  std::string get_path(const std::string& name) const { return directory_.get_path(name); }
+
  private:
+  Task<Status> read_first_block(NbdClientOptions options) const {
+    const Result<std::unique_ptr<NbdClient>> client =
+        co_await NbdClient::connect({"127.0.0.1", get_port(address)}, options);
+    if (!client.ok()) co_return client.status();
+    std::string block(kBlockSize, '\0');
+    co_return co_await execute_request(**client, Command::kRead, 0, block.size(), block.data());
+  }
+
   TemporaryDirectory directory_;
 };
 
@@ -159,6 +180,61 @@ TEST_F(TlsTest, AcceptsOnlyCertificatesOfTheAuthority) {
   EXPECT_FALSE(connect_libnbd(create_certificate_client("public", "foreign")));
   EXPECT_FALSE(connect_libnbd(create_certificate_client("public", "anonymous")));
   EXPECT_TRUE(connect_libnbd(create_psk_client("bob-volume", "bob", kBobKey))) << nbd_get_error();
+}
+
+TEST_F(TlsTest, ClientVerifiesTheServer) {
+  start_server({.tls = create_server_certificate()});
+  create_certificate("client", "ca", "cn = alice\ntls_www_client");
+  create_certificate("other-ca", "", "cn = authority\nca\ncert_signing_key");
+  NbdClientTlsOptions tls{.ca_file = get_path("ca-cert.pem"),
+                          .certificate_file = get_path("client-cert.pem"),
+                          .key_file = get_path("client-key.pem")};
+  EXPECT_EQ(read_with_client(tls), ErrorCode::kOk);
+  EXPECT_EQ(read_with_client(tls, "127.0.0.2"), ErrorCode::kUnauthenticated);
+  tls.ca_file = get_path("other-ca-cert.pem");
+  EXPECT_EQ(read_with_client(tls), ErrorCode::kUnauthenticated);
+  EXPECT_EQ(read_with_client({.psk_file = write_server_keys(), .user_name = "alice"}), ErrorCode::kUnauthenticated);
+}
+
+TEST_F(TlsTest, ClientNeverFallsBackToPlainText) {
+  start_server();
+  EXPECT_EQ(read_with_client({.psk_file = write_server_keys(), .user_name = "alice"}), ErrorCode::kUnauthenticated);
+}
+
+// RFC 8446, section 4.6.3.
+TEST_F(TlsTest, AnswersARequestedKeyUpdate) {
+  start_server({.tls = create_server_certificate()});
+  create_certificate("client", "ca", "cn = alice\ntls_www_client");
+  const RawPeer peer = start_handshake();
+  ASSERT_EQ(peer.exchange_option(kOptStartTls), kRepAck);
+  gnutls_session_t session = nullptr;
+  gnutls_certificate_credentials_t credentials = nullptr;
+  gnutls_init(&session, GNUTLS_CLIENT);
+  gnutls_certificate_allocate_credentials(&credentials);
+  const absl::Cleanup release_session = [&] {
+    gnutls_deinit(session);
+    gnutls_certificate_free_credentials(credentials);
+  };
+  gnutls_certificate_set_x509_key_file(credentials, get_path("client-cert.pem").c_str(),
+                                       get_path("client-key.pem").c_str(), GNUTLS_X509_FMT_PEM);
+  gnutls_credentials_set(session, GNUTLS_CRD_CERTIFICATE, credentials);
+  gnutls_set_default_priority(session);
+  gnutls_transport_set_int(session, peer.get_descriptor());
+  ASSERT_EQ(gnutls_handshake(session), 0);
+  const auto get_server_key = [&] {
+    gnutls_datum_t key{};
+    gnutls_record_get_state(session, /*read=*/1, nullptr, nullptr, &key, nullptr);
+    return std::string(key.data, key.data + key.size);
+  };
+  const std::string first_key = get_server_key();
+  ASSERT_EQ(gnutls_session_key_update(session, GNUTLS_KU_PEER), 0);
+  const std::string option = encode_option(kOptStructuredReply, "");
+  ASSERT_EQ(gnutls_record_send(session, option.data(), option.size()), std::ssize(option));
+  OptionReplyHeader reply;
+  ssize_t length = gnutls_record_recv(session, &reply, sizeof(reply));
+  if (length == GNUTLS_E_AGAIN) length = gnutls_record_recv(session, &reply, sizeof(reply));
+  EXPECT_EQ(length, sizeof(reply));
+  EXPECT_NE(get_server_key(), first_key);
 }
 
 TEST_F(TlsTest, WithoutAnAuthorityCertificatesGiveNoIdentity) {

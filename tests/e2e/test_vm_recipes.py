@@ -1,0 +1,290 @@
+"""The recipes for VM hosts, and their failures, with libvirt and QEMU. Run through scripts/test-vm.
+
+The guest has no operating system: QEMU's monitor sends the requests of its disks.
+"""
+
+import itertools
+import json
+import os
+
+import pytest
+
+from daemon_support import run_json
+from harness import MIB, run_program, wait_until
+from vm_host import SECTIONS, run_vm_hosts
+
+pytestmark = pytest.mark.skipif("ECVOL_GUEST_IMAGE" not in os.environ, reason="run through scripts/test-vm")
+
+VOLUMES = {"vda": "vm1-root", "vdb": "data", "vdc": "private"}
+MIGRATE = SECTIONS["Migrate a running guest"]
+# Runs FAULT before step number FAILED_STEP. That step is skipped and fails if FAULT fails.
+STEP_FUNCTIONS = """
+start_step() {
+  echo "$*" >>steps.log
+  (($(wc -l <steps.log) != FAILED_STEP)) || eval "$FAULT"
+}
+destroy_guest() { command virsh destroy vm1 >&2; }
+ecvol() { start_step "$@" && command ecvol "$@"; }
+virsh() { start_step "$@" && command virsh "$@"; }
+qemu-img() { start_step "$@" && command qemu-img "$@"; }
+sleep() { command sleep 0.2; }
+"""
+
+
+@pytest.fixture
+def clusters(start_cluster):
+    return [start_cluster(), start_cluster()]
+
+
+@pytest.fixture
+def hosts(clusters, work_directory):
+    """The guest runs on the first, with a raw, a qcow2 and a LUKS disk."""
+    run_program("qemu-img", "create", "-f", "qcow2", work_directory / "debian.qcow2", "16M")
+    with run_vm_hosts(work_directory, clusters) as started_hosts:
+        host = started_hosts[0]
+        host.run_commands(SECTIONS["Provision from an image"].replace("2GiB", "64MiB"))
+        host.run_section("Put a qcow2 image on a volume")
+        host.run_section("Encryption")
+        started_hosts[1].copy_secret()
+        yield started_hosts
+
+
+@pytest.fixture
+def host(hosts):
+    return hosts[0]
+
+
+def send_request(host, target, request):
+    """Returns whether the request succeeded. QEMU prints the result to its log."""
+    log_path = host.home / "libvirt/qemu/log/vm1.log"
+    offset = log_path.stat().st_size
+    device = f"virtio-disk{ord(target[-1]) - ord('a')}/virtio-backend"
+    output = host.run_commands(f"""virsh qemu-monitor-command vm1 --hmp 'qemu-io -d {device} "{request}"'""")
+    result = output + wait_until(lambda: log_path.read_text()[offset:], "qemu-io's result")
+    return "ops/sec" in result and "failed" not in result
+
+
+def write_disks(host, value, offset="0"):
+    assert all(send_request(host, target, f"write -f -P {value} {offset} 1M") for target in VOLUMES)
+
+
+def verify_disks(host, value, offset="0"):
+    assert all(send_request(host, target, f"read -P {value} {offset} 1M") for target in VOLUMES)
+
+
+def wait_for_holder(cluster, host_name):
+    def list_holders():
+        return [[entry["host"] for entry in volume["attachments"]] for volume in run_json(cluster, "volume", "list")]
+    wait_until(lambda: list_holders() == [[host_name]] * len(VOLUMES), f"the attachments of {host_name}")
+
+
+def run_with_fault(host, commands, step_index, fault):
+    """Returns whether `commands` succeeded, and whether they met the fault."""
+    log_path = host.directory.parent / "steps.log"
+    log_path.write_text("")
+    result = host.try_commands(f"{STEP_FUNCTIONS}FAILED_STEP={step_index + 1} FAULT={fault}\n{commands}")
+    print(f"step_index={step_index}:\n{log_path.read_text()}{result.stdout}")
+    return result.returncode == 0, len(log_path.read_text().splitlines()) > step_index
+
+
+def read_image(host, *arguments):
+    host.run_commands(f"qemu-img convert -O raw {' '.join(arguments)} read.img")
+    return (host.directory.parent / "read.img").read_bytes()
+
+
+def get_capacity(host, target):
+    return int(host.run_commands(f"virsh domblkinfo vm1 {target}").split()[1])
+
+
+def test_every_disk_grows_twice_and_then_migrates(clusters, hosts):
+    write_disks(hosts[0], 1)
+    for size in (160, 192):
+        for (target, name), overhead in zip(VOLUMES.items(), (0, 3, 2)):
+            hosts[0].run_commands(f"ecvol volume resize {name} --size {size}MiB && ecvol-agent grow vm1 {target}")
+            assert get_capacity(hosts[0], target) == (size - overhead) * MIB
+        write_disks(hosts[0], size, f"{size - 4}M")
+    assert send_request(hosts[0], "vdb", "write -P 1 0 188M")
+    hosts[0].run_section("Inspect the disks")
+    hosts[0].run_commands(MIGRATE)
+    verify_disks(hosts[1], 1)
+    verify_disks(hosts[1], 192, "188M")
+    wait_for_holder(clusters[0], "host2")
+
+
+def test_grow_names_what_it_cannot_do(host):
+    for arguments, message in (("vm2 vda", "vm2"), ("vm1 vdx", "no NBD disk"), ("vm1 hdc", "no NBD disk"),
+                               ("vm1 vda --size 1G", "ecvol volume resize"), ("vm1 vdb --size 1M", "below")):
+        result = host.try_commands(f"ecvol-agent grow {arguments}")
+        assert result.returncode == 1 and message in result.stdout
+    host.run_commands("ecvol-agent grow vm1 vdb --size 100MiB")
+    assert get_capacity(host, "vdb") == 100 * MIB
+
+
+def test_interrupted_grow_can_be_repeated(host, work_directory):
+    (work_directory / "bin").mkdir()
+    (work_directory / "bin/virsh").write_text(
+        '#!/bin/bash\necho >>steps.log\n(($(wc -l <steps.log) < FAILED_STEP)) && exec /usr/bin/virsh "$@"\n')
+    (work_directory / "bin/virsh").chmod(0o755)
+    for step_index in itertools.count():
+        size = 70 + step_index
+        result = host.try_commands(f"ecvol volume resize private --size {size}MiB; : >steps.log\n"
+                                   f"PATH=$PWD/bin:$PATH FAILED_STEP={step_index + 1} ecvol-agent grow vm1 vdc")
+        assert send_request(host, "vdc", f"write -P {step_index} 0 4k")
+        host.run_commands("ecvol-agent grow vm1 vdc")
+        assert get_capacity(host, "vdc") == (size - 2) * MIB and send_request(host, "vdc", f"read -P {step_index} 0 4k")
+        nodes = json.loads(host.run_commands("virsh qemu-monitor-command vm1 --return-value query-named-block-nodes"))
+        assert len(nodes) == 2 * len(VOLUMES)
+        if result.returncode == 0:
+            break
+    assert step_index > 8
+
+
+def test_second_start_and_restore_are_refused_until_the_host_is_evicted(clusters, hosts):
+    hosts[0].run_commands("virsh dumpxml vm1 --inactive --security-info >defined.xml && virsh managedsave vm1")
+    hosts[1].run_commands("virsh define defined.xml && virsh start vm1")
+    write_disks(hosts[1], 1)
+    for command in ("virsh start vm1", "virsh managedsave-remove vm1 && virsh start vm1"):
+        result = hosts[0].try_commands(command)
+        assert result.returncode != 0 and "host2" in result.stdout and "ecvol volume evict" in result.stdout
+    hosts[0].run_section("Start the guest of an unreachable host")
+    assert not send_request(hosts[1], "vda", "write -P 2 0 1M")
+    verify_disks(hosts[0], 1)
+    hosts[1].run_commands("virsh destroy vm1")
+    wait_for_holder(clusters[0], "host1")
+
+
+def test_evicted_guest_cannot_migrate(clusters, hosts):
+    clusters[0].run_admin("volume", "evict", "--host", "host1")
+    assert "revoked" in hosts[0].try_commands(MIGRATE).stdout
+
+
+def test_failed_migration_leaves_the_volumes_with_the_source(clusters, hosts):
+    result = hosts[0].try_commands(MIGRATE.replace("--live", "--live --listen-address 127.0.0.1"))
+    assert "refused" in result.stdout and "attached as" in hosts[1].agents[0].log_path.read_text()
+    write_disks(hosts[0], 1)
+    wait_for_holder(clusters[0], "host1")
+
+
+def test_idle_guest_migrates_back_and_forth_across_a_restart(clusters, hosts):
+    write_disks(hosts[0], 1)
+    for host in hosts:
+        host.run_commands(MIGRATE)
+        clusters[0].run_verb("restart", "controller")
+    wait_for_holder(clusters[0], "host1")
+    assert clusters[0].run_admin("volume", "delete", "data", expected_status=None).returncode != 0
+    verify_disks(hosts[0], 1)
+    write_disks(hosts[0], 2)
+
+
+def test_backup_holds_every_disk(host):
+    write_disks(host, 1)
+    host.run_commands(SECTIONS["Back up a running guest"].replace("monday vda", "monday 'vda vdb vdc'"))
+    write_disks(host, 2)
+    assert host.try_commands(SECTIONS["Back up a running guest"]).returncode != 0
+    for target in VOLUMES:
+        assert read_image(host, f"vm1-monday/{target}.qcow2").rstrip(b"\0")[:MIB] == b"\1" * MIB
+
+
+@pytest.mark.parametrize("fault", ["false", "destroy_guest", "'command virsh domjobabort vm1 || true'"])
+def test_backup_is_complete_or_has_no_name(clusters, host, work_directory, fault):
+    host.run_commands("back_up_changes full0 vdb")
+    # The job then outlasts the commands that start it.
+    clusters[0].run_admin("volume", "set", "data", "--max-bandwidth", "8MiB")
+    earlier_name = "full0"
+    for step_index in itertools.count():
+        assert send_request(host, "vdb", f"write -P {step_index + 1} 0 12M")
+        name = f"next{step_index}"
+        is_successful, has_fault = run_with_fault(host, f"back_up_changes {name} vdb {earlier_name}", step_index, fault)
+        assert (work_directory / name).exists() == is_successful
+        if is_successful:
+            assert read_image(host, f"{name}/vdb.qcow2").rstrip(b"\0") == bytes([step_index + 1]) * 12 * MIB
+        if not has_fault:
+            assert is_successful
+            break
+        host.try_commands("virsh domjobabort vm1")
+        if host.get_guest_state() != "running":
+            earlier_name = f"full{step_index + 1}"
+            host.run_commands(f"virsh start vm1 && back_up_changes {earlier_name} vdb")
+
+
+def test_snapshots_backups_and_clones(clusters, host):
+    assert send_request(host, "vdb", "write -P 1 0 4M")
+    host.run_section("Snapshots")
+    host.run_commands("back_up_changes data-monday vdb")
+    assert send_request(host, "vdb", "write -P 2 0 1M") and send_request(host, "vdb", "write -z -u 3M 1M")
+    host.run_commands("back_up_changes data-tuesday vdb data-monday")
+    assert (host.directory.parent / "data-tuesday/vdb.qcow2").stat().st_size < 3 * MIB
+    host.run_section("Restore a backup")
+    assert read_image(host, '-f raw "$(get_uri restored)"').rstrip(b"\0") == b"\2" * MIB + b"\1" * 2 * MIB
+
+    # QEMU stores the image's metadata and bitmaps when it ends.
+    host.run_commands("virsh destroy vm1 --graceful")
+    host.run_section("Revert to a snapshot")
+    host.run_section("Clones")
+    host.run_commands("virsh start vm1")
+    assert host.try_commands("back_up_changes data-wednesday vdb data-tuesday").returncode != 0
+    for request in ("read -P 1 0 4M", "write -P 3 0 4k"):
+        assert send_request(host, "vdd", request)
+    host.run_commands("virsh destroy vm1 --graceful")
+
+    clusters[0].run_verb("stop", "controller")
+    host.run_commands(f"ecvol adopt {' '.join(disk['uri'] for disk in clusters[0].disks[:6])}")
+    clusters[0].delete_members_file()
+    clusters[0].run_verb("restart", "controller")
+    clusters[0].wait_for_state("healthy")
+    host.run_section("Repair clones after `adopt`")
+    assert read_image(host, '-f qcow2 "$(get_uri clone1)"').rstrip(b"\0") == b"\3" * 4096 + b"\1" * (4 * MIB - 4096)
+
+
+def test_encrypted_disk_stores_no_plain_text(host):
+    write_disks(host, 4)
+    assert b"\4" * 16 not in read_image(host, "-f raw 'nbd+unix:///private+ro?socket=/run/ecvol-agent/default.sock'")
+
+
+def test_every_disk_moves_to_another_set(clusters, hosts):
+    host = hosts[0]
+    write_disks(host, 1)
+    host.run_commands("ecvol volume resize vm1-root --size 80MiB && ecvol-agent grow vm1 vda")
+    clusters[0].run_admin("volume", "set", "vm1-root", "--max-iops", 20000, "--max-bandwidth", "4GB",
+                          "--identities", "alice,bob", "--read-only-identities", "backup")
+    old_volume = run_json(clusters[0], "volume", "show", "vm1-root")
+    assert "is not the volume" in host.try_commands("move_disk data vda").stdout
+    for target, name in VOLUMES.items():
+        host.run_commands(f"move_disk {name} {target}")
+    assert run_json(clusters[0], "volume", "list") == []
+    new_volume = run_json(clusters[1], "volume", "show", "vm1-root")
+    for key in ("size_bytes", "max_iops", "max_bytes_per_second", "identities", "is_protected", "is_single_writer"):
+        assert old_volume[key] and new_volume[key] == old_volume[key], key
+    write_disks(host, 2, "1M")
+    host.run_commands('ecvol --socket "$OTHER_SOCKET" volume resize data --size 160MiB && ecvol-agent grow vm1 vdb')
+    host.run_commands(MIGRATE)
+    hosts[1].run_commands("virsh destroy vm1 --graceful && virsh start vm1")
+    verify_disks(hosts[1], 1)
+    verify_disks(hosts[1], 2, "1M")
+
+
+def test_migration_admits_the_disks_of_two_sets(hosts):
+    hosts[0].run_commands("move_disk data vdb")
+    write_disks(hosts[0], 1)
+    hosts[0].run_commands(MIGRATE)
+    verify_disks(hosts[1], 1)
+
+
+@pytest.mark.parametrize("fault", ["false", "destroy_guest"])
+def test_definition_names_the_data_after_a_failed_move(clusters, host, fault):
+    for step_index in itertools.count():
+        name = f"disk{step_index}"
+        host.run_commands(f"ecvol volume create {name} --size 8MiB && add_disk {name} vdd")
+        assert send_request(host, "vdd", "write -P 1 0 8M")
+        is_successful, has_fault = run_with_fault(host, f"move_disk {name} vdd", step_index, fault)
+        value = 1
+        if host.get_guest_state() == "running":
+            value = 2
+            assert send_request(host, "vdd", "write -P 2 0 8M")
+        host.run_commands("virsh destroy vm1; virsh start vm1")
+        assert send_request(host, "vdd", f"read -P {value} 0 8M")
+        assert is_successful == (name not in [volume["name"] for volume in run_json(clusters[0], "volume", "list")])
+        if not has_fault:
+            assert is_successful
+            break
+        host.run_commands("virsh destroy vm1 && virsh detach-disk vm1 vdd --config && virsh start vm1")
