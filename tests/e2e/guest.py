@@ -44,6 +44,8 @@ class Guest:
         return self.wait_for_command(command)
 
     def cut_power(self) -> None:
+        if self.process.returncode is not None:
+            return
         self.process.kill()
         self.process.communicate()
 
