@@ -7,14 +7,10 @@ The table lists the bugs that are open, in the order of the README's [known issu
 
 | Known issue and its file | Expected failures |
 |---|---|
-| [A write reads as its old content](unproved-record-looks-torn.md) | `LostRecordTest.RecordWithoutAProofIsNotReadAsOld` |
 | [A copy to a disk with unreadable sectors loses blocks](copy-retires-the-only-readable-disk.md) | `DiskSwitchTest.SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead` |
 | [Writes after a failed switch to a former disk reach neither disk of the member](write-after-a-failed-switch-reaches-neither-disk.md) | `FormerDiskFailureTest.WriteAfterAFailedSwitchReachesTheReplacement` |
-| [`recover` can cost the blocks of dead members](recover-decodes-half-written-rows.md) | `CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers`, `HalfWrittenRowTest.TwoTornParitiesBesideNewDataDecodeADeadMember` |
 | [Blocks stay bad after their media errors have ended](replay-made-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRelease`, `RestoredRowTest.BlocksStayReadableAfterACrashBeforeTheNextCheckpoint` |
 | [Blocks beside a bad one stay bad](earlier-discard-makes-a-loss-final.md) | `DiscardedNeighborTest.ParityRestoresABlockBesideThreeReturnedPlaceholders` |
-| [One lost row of the checksum log costs all checksums](lost-log-row-fails-unrelated-blocks.md) | `LogDamageTest.LostFullRowFailsNoBlockThatItDoesNotDescribe` |
-| [A read can return a corrupt block](limits-of-the-checksums.md) | `UnconvertedReadTest.*WithPDeadMembers`, `test_corrupt_block_with_the_entry_of_the_written_one_is_not_answered` |
 | [Intact blocks read as errors after a restart](state-log-overflow-made-losses-final.md) | `WidenedMarkTest.BlocksBetweenCorruptOnesAreReadableAfterARestart` |
 | [A dead client's late write can overwrite a newer one](late-write-behind-a-proxy.md) | `test_write_that_a_relay_holds_never_overwrites_a_newer_one[shared]`, `test_late_first_write_of_a_killed_destination_overwrites_nothing[undeclared]` |
 | [An outdated process of a guest can take its volume back](duplicate-guest-overwrites-its-successor.md) | `test_duplicate_is_refused_while_neither_guest_has_a_connection`, `test_unfinished_migration_to_its_host_does_not_admit_a_replaced_guest[killed]` |

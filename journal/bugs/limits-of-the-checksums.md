@@ -13,5 +13,5 @@ The only exit would be a consent to believe the same bytes.
 **A wrong block passes with probability 2^-32.** No checksum shorter than the block makes that zero. Wider entries would make it negligible, but need a table of twice the size, for which a full set has no
 space. That was not built. The hash is keyed, so a tenant cannot choose a collision.
 
-**Expected failures.** `UnconvertedReadTest.*WithPDeadMembers` read the stale block of a set of either version. `test_corrupt_block_with_the_entry_of_the_written_one_is_not_answered`
-reads the secret from a superblock, and finds two blocks with one entry by a birthday search.
+Both are [limits](../../docs/promises.md#limits). Two expected failures read the stale block beside p dead members, and a third found a collision by a birthday search with the set's secret. They were removed,
+because no change could make them pass. `UnconvertedReadTest.AbsenceOfPMembersDoesNotConfirmAStaleBlock` tests what remains.

@@ -24,20 +24,20 @@ Two entries verify the result. That takes up to 1,016 decodings for each state o
 parities once, and keeps for each sector the results that the spare parities confirm. With fewer than p missing blocks that leaves one mixture, which the entries verify. With two missing blocks and p = 2,
 it leaves up to 65,536, each of which costs one hash, and two entries verify the result. This replaces the search of the fourth fix.
 
-**Open: no fix is possible.** Suppose that p data members are dead, and the crash left new parities beside the old block of the lost record.
+**Limit: no fix is possible.** Suppose that p data members are dead, and the crash left new parities beside the old block of the lost record.
 The p parities are then equations in p + 1 unknown blocks: those of the dead members, and the new value, which only the lost record held. Each of the 2^32768 new values gives another solution with the same surviving bytes,
 and the entries and witnesses hold only a few hundred bits. Writing the data first exchanges the old value for the new one in that argument. Only a further copy of each write would prevent it, and that copy could be lost in the same way.
 
 **Not built.** With p = 1, a search of the 256 mixtures would pass a wrong block in one of about 2^24 rows, because a single entry checks it. Three missing blocks with p = 3 have 2^24 mixtures.
 The witnesses would avoid both problems, but only if the intent survives. The repair does not use a member that connects after it.
 
-**Open: written data beside torn parities.** An independent tester (a model) of the fifth fix lost one dead member's blocks in a 4+2 set, with the data block new or torn, the intent lost, and the parities both torn, or old and torn.
+**Limit: written data beside torn parities.** An independent tester (a model) of the fifth fix lost one dead member's blocks in a 4+2 set, with the data block new or torn, the intent lost, and the parities both torn, or old and torn.
 The search assumes that each parity sector encodes the stored or the journaled data. An old parity sector beside a new data sector encodes neither, so that sector has no candidate.
 Treating the written block as an erasure decodes a sector in which both parities are old, and a new parity decodes the others, but no spare block tells these cases apart. That leaves three candidates for a sector and up to 6,561 mixtures,
-which one entry of 32 bits would check. A wrong block would pass in one of about 650,000 such rows, so this was not built. `HalfWrittenRowTest.TwoTornParitiesBesideNewDataDecodeADeadMember` is the expected failure.
+which one entry of 32 bits would check. A wrong block would pass in one of about 650,000 such rows, so this was not built. `HalfWrittenRowTest.TwoTornParitiesBesideNewData*` tests that the block returns with its member.
 
 **A second crash.** The tails pass the lost record only after the repair, so the next recovery repeats it, and a rewritten parity counts as an old one. Ten directed crashes between the parity writes lost nothing.
 `CrashBetweenTheParityWritesOfTheRepairLosesNoBlock` is one of them.
 
 **Tests.** `UncheckedJournalLossTest.HalfWrittenRowDecodesNoBlock` read wrong bytes without the first fix, `HalfWrittenRowTest.RecordBeforeALostOne*` fails without the third, `*TornParity` without the fourth, `*TornParities*` without the fifth, and their six siblings without the second.
-`CheckedJournalLossTest.HalfWrittenRowKeepsTheBlocksOfDeadMembers` is the expected failure.
+`CheckedJournalLossTest.*` tests the first limit.

@@ -37,4 +37,4 @@ alternately on an otherwise idle machine with 32 AMD EPYC vCPUs. Both versions c
 Local drives and the real size are unmeasured. Small records also fill the journal up to a third sooner.
 
 **Test.** `LostRecordTest.RecordWithoutAProofSurvivesPDeadMembersAndACorruptFragment`, for mirrored and for erasure-coded records.
-`LostRecordTest.RecordWithoutAProofIsNotReadAsOld` is the expected failure for what remains.
+What remains is a [limit](../../docs/promises.md#limits). The event `write_dropped` reports it (`LostRecordTest.RecordWithoutAProofIsReportedWithTheLaterOnes`).

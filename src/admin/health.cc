@@ -176,6 +176,11 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
         "NO_CHECKSUMS", "the set has no space for its checksums",
         fmt::format("Delete volumes to free {}", format_size(status.checksums.missing_bytes)), "volume list"));
   }
+  if (status.checksums.state != ChecksumState::kNoTable && status.checksums.missing_bytes != 0) {
+    warnings.push_back(make_warning(
+        "NO_CHECKSUM_LOG_REPLICAS", "the set has no space for the replicas of its checksum log",
+        fmt::format("Delete volumes to free {}", format_size(status.checksums.missing_bytes)), "volume list"));
+  }
   if (status.checksums.state == ChecksumState::kRecomputing) {
     warnings.push_back(make_warning("CHECKSUMS_LOST", "damaged checksums are being computed again",
                                     "Find the cause, and wait. Until then, only parity verifies the affected blocks",

@@ -14,6 +14,8 @@ class ChecksumReader:
         self.extent_row_count = self.state.extent_stripe_count * self.state.strip_block_count
         self.rows = [row for first, count in self.table.extents
                      for row in range(first * self.extent_row_count, (first + count) * self.extent_row_count)]
+        self.replica_rows = {row for first, count in getattr(self.table, "replica_extents", [])
+                             for row in range(first * self.extent_row_count, (first + count) * self.extent_row_count)}
         self.entries, self.write_versions = {}, {}
         for sequence in range(self.table.log_tail, self.table.log_head):
             for position in range(self.state.data_count):
@@ -79,5 +81,6 @@ class ChecksumReader:
 
     def list_wrong_entries(self, rows):
         assert self.table.uncovered_begin == self.table.uncovered_end
-        return [(row, position) for row in rows if row not in self.rows for position in range(self.state.data_count)
+        return [(row, position) for row in rows if row not in self.rows and row not in self.replica_rows
+                for position in range(self.state.data_count)
                 if self.read_entry(row, position) not in self.compute_matching_entries(row, position)]

@@ -22,7 +22,7 @@ from format_reader import BLOCK_SIZE, DIRTY, SLOT_SIZE, SetReader, compute_crc, 
 from harness import BIN_DIRECTORY, MIB, Cluster, run_program, wait_until
 
 MEMBER_COUNT = 7
-GEOMETRY = {"data": 5, "parity": 2, "disk_size": 44 * MIB}
+GEOMETRY = {"data": 5, "parity": 2, "disk_size": 45 * MIB}
 REBUILDING_MEMBER, CORRUPTED_MEMBER, DIRTY_MEMBER = 1, 3, 4
 VOLUME_SIZES = {"first": 6 * MIB, "second": 3 * MIB + BLOCK_SIZE, "blank": MIB}
 PHASE_COUNT = 5

@@ -40,15 +40,17 @@ def read_tagged_member(reader):
 
 def read_tagged_geometry(reader):
     return reader.read_record("extents", "block_row_count region_row_count step_region_count", "log_row_count",
-                              extents=read_pairs)
+                              "replica_extents first_replicated_sequence", extents=read_pairs,
+                              replica_extents=read_pairs)
 
 
 def read_tagged_checksums(reader):
     return flatten_record(reader.read_record(
         "geometry", "log_tail log_head", "pass_heads", "next_region", "uncovered_begin uncovered_end",
         "later_uncovered_rows", "was_damaged", "distrusted_members", "unconverted_row_count", "header_masks",
-        "has_earlier_headers", "uncomputed_row_count", geometry=read_tagged_geometry, pass_heads=read_ints,
-        later_uncovered_rows=read_pairs, header_masks=read_pairs), "geometry")
+        "has_earlier_headers", "uncomputed_row_count", "log_terms", geometry=read_tagged_geometry,
+        log_terms=read_pairs, pass_heads=read_ints, later_uncovered_rows=read_pairs,
+        header_masks=read_pairs), "geometry")
 
 
 def read_tagged_region(reader):

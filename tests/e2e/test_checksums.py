@@ -1,6 +1,5 @@
 """Silent corruption and damage beyond the redundancy, on real processes."""
 
-import itertools
 import json
 import os
 import random
@@ -218,32 +217,3 @@ def test_documented_format_reads_the_merged_table_and_its_log(filled_set):
     assert reader.write_versions and reader.entries
     assert reader.list_wrong_entries(range(0, first_row + 600, 7)) == []
     assert reader.list_wrong_entries([first_row]) == []
-
-
-class WrongAnswerError(Exception):
-    pass
-
-
-def find_colliding_blocks(reader, row):
-    """Returns two blocks with the same entry at position 0 of `row`, after about 2^16 attempts."""
-    def make_block(value):
-        return value.to_bytes(BLOCK_SIZE, "little")
-
-    values_by_entry: dict[int, int] = {}
-    for value in itertools.count(1):
-        first_value = values_by_entry.setdefault(reader.compute_entry(make_block(value), row, 0), value)
-        if first_value != value:
-            return make_block(first_value), make_block(value)
-
-
-@pytest.mark.xfail(strict=True, raises=WrongAnswerError, reason="a checksum entry has 32 bits")
-def test_corrupt_block_with_the_entry_of_the_written_one_is_not_answered(filled_set):
-    written_block, corrupt_block = find_colliding_blocks(*filled_set.stop_and_read_checksums())
-    filled_set.cluster.run_verb("up")
-    filled_set.write(0, written_block)
-    assert filled_set.read_stored_block() == written_block
-    filled_set.overwrite_disk(corrupt_block)
-    block = connect_client(filled_set.uri).pread(BLOCK_SIZE, 0)
-    if block == corrupt_block:
-        raise WrongAnswerError
-    assert block == written_block

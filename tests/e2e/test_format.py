@@ -84,7 +84,8 @@ def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_c
     cluster.run_admin("scrub", "start", "--wait")
     assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == expected_counts
     event_types = [event_type for event_type in list_event_types(cluster) if event_type.startswith("checksum")]
-    assert event_types == expected_events
+    # These sets are too full for the replicas of their log.
+    assert event_types == ["checksums_need_space", *expected_events]
 
 
 @pytest.mark.parametrize("version", [1, 2, 3])

@@ -92,7 +92,7 @@ def remove_checksum_table(path, stripe_area_offset):
                       offset)
         # The table's extents become free, and free extents hold zeros.
         extent_size = superblock.extent_stripe_count * superblock.strip_block_count * 4096
-        for first, count in superblock.checksums.extents:
+        for first, count in superblock.checksums.extents + superblock.checksums.replica_extents:
             os.pwrite(file.fileno(), bytes(count * extent_size), stripe_area_offset + first * extent_size)
 
 

@@ -43,6 +43,13 @@ def make_block(volume_index: int, offset: int) -> bytes:
     return f"{volume_index} {offset} ".encode().ljust(BLOCK_SIZE, b"x")
 
 
+def compute_log_row_count(data_count: int, disk_size: int) -> int:
+    """The log has at least four rows for each step of the merge."""
+    step_row_count = 128 * 16 * data_count * (1020 // data_count)
+    step_count = divide_rounding_up((disk_size - JOURNAL_SIZE) // BLOCK_SIZE, step_row_count)
+    return max(CHECKSUM_LOG_SIZE // BLOCK_SIZE // data_count, 4 * step_count)
+
+
 def compute_capacity(data_count: int, disk_size: int) -> int:
     """Follows docs/format.md and docs/checksums.md, for disks whose journal and logs have their largest size."""
     strip_size = 64 * 1024
@@ -54,8 +61,11 @@ def compute_capacity(data_count: int, disk_size: int) -> int:
     catalog_block_count = 1 + 4096 * 256 // BLOCK_SIZE + divide_rounding_up(extent_count * 8, BLOCK_SIZE)
     catalog_extent_count = 2 * divide_rounding_up(catalog_block_count, extent_row_count * data_count)
     region_count = divide_rounding_up(extent_count * extent_row_count, 16 * data_count * (1020 // data_count))
-    table_row_count = CHECKSUM_LOG_SIZE // BLOCK_SIZE // data_count + 2 * 16 * region_count
-    table_extent_count = divide_rounding_up(table_row_count, extent_row_count)
+    log_row_count = compute_log_row_count(data_count, disk_size)
+    table_row_count = log_row_count + 2 * 16 * region_count
+    replica_row_count = log_row_count * (data_count + 1)
+    table_extent_count = sum(divide_rounding_up(count, extent_row_count)
+                             for count in (table_row_count, replica_row_count))
     return (extent_count - catalog_extent_count - table_extent_count) * extent_row_count * data_count * BLOCK_SIZE
 
 
@@ -107,7 +117,9 @@ def test_real_geometry_recovers_and_rebuilds_only_the_allocated_extents(sparse_c
     cluster.finish_rebuild()
     catalog_extent_count = 2
     allocated_row_count = (len(uris) * len(offsets) + catalog_extent_count) * extent_size // data // BLOCK_SIZE
-    allocated_row_count += CHECKSUM_LOG_SIZE // data // BLOCK_SIZE + extent_size // data // BLOCK_SIZE
+    # The checksum log and its replicas each end within an extent.
+    log_row_count = compute_log_row_count(data, disk_size)
+    allocated_row_count += (data + 2) * log_row_count + 2 * extent_size // data // BLOCK_SIZE
     assert 0 < cluster.get_status()["counters"]["rebuilt_rows"] <= allocated_row_count
 
     for index in range(1, parity + 1):

@@ -11,12 +11,12 @@ inline Layout compute_cluster_layout(const ClusterOptions& cluster_options) {
   Layout layout = *compute_layout(options, kGiB);
   const uint32_t extent_count = cluster_options.stripe_area_size / kBlockSize / layout.get_extent_row_count();
   layout.extent_count = extent_count;
-  while (options.checksum_table &&
-         layout.extent_count <
-             extent_count +
-                 compute_checksum_geometry(layout, *options.checksum_table).get_required_extent_count(layout)) {
-    ++layout.extent_count;
-  }
+  const auto count_table_extents = [&] {
+    const ChecksumGeometry geometry = compute_checksum_geometry(layout, *options.checksum_table);
+    return geometry.get_required_extent_count(layout) +
+           (options.checksum_table->has_replica_extents ? geometry.get_required_replica_extent_count(layout) : 0);
+  };
+  while (options.checksum_table && layout.extent_count < extent_count + count_table_extents()) ++layout.extent_count;
   return layout;
 }
 
@@ -32,6 +32,15 @@ inline std::vector<uint64_t> list_log_rows(const Superblock& superblock) {
   std::vector<uint64_t> rows;
   for (uint64_t sequence = record.log_head; sequence-- > record.log_tail;)
     rows.push_back(record.geometry.get_array_row(superblock.layout, sequence % record.geometry.log_row_count));
+  return rows;
+}
+
+// The array rows of one row of the log, and of all replica rows that it can have.
+inline std::vector<uint64_t> list_sequence_rows(const Layout& layout, const ChecksumGeometry& geometry,
+                                                uint64_t sequence) {
+  std::vector<uint64_t> rows = {geometry.get_log_row(layout, sequence)};
+  for (uint32_t index = 0; geometry.has_replica_rows(sequence) && index < get_max_replica_count(layout); ++index)
+    rows.push_back(geometry.get_replica_row(layout, sequence, index));
   return rows;
 }
 
@@ -52,8 +61,11 @@ class VolumeArea {
   // Without the rows of the catalog.
   RowRange get_volume_rows() const {
     const RowRange table_rows = get_table_rows();
-    if (table_rows.end != layout_.get_row_count()) return {table_rows.end, layout_.get_row_count()};
-    return {layout_.get_first_volume_extent() * layout_.get_extent_row_count(), table_rows.begin};
+    RowRange rows{table_rows.end, layout_.get_row_count()};
+    if (rows.get_count() == 0)
+      rows = {layout_.get_first_volume_extent() * layout_.get_extent_row_count(), table_rows.begin};
+    for (const ExtentRun run : table_.replica_extents) rows.end = run.first * layout_.get_extent_row_count();
+    return rows;
   }
   // The disk blocks of the table without its log.
   uint64_t get_first_region_block() const {

@@ -4,8 +4,8 @@
 #include "engine/checksum/checksum_block.h"
 #include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
+#include "simulator/edit_checkpoint.h"
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -58,6 +58,7 @@ TEST(LogDamageTest, BlocksThatNothingVerifiesAreListedBeforeARebuild) {
 ClusterOptions make_replication_options(bool replicates_log_rows = true) {
   ClusterOptions options = make_cluster_options(4, 2);
   options.engine.replicates_log_rows = replicates_log_rows;
+  options.format.checksum_table->has_replica_extents = true;
   return options;
 }
 
@@ -83,18 +84,24 @@ TEST(LogDamageTest, LostRowFailsNoBlockThatItDoesNotDescribe) {
   expect_unrelated_block_after_log_damage(true);
 }
 
-// journal/bugs/lost-log-row-fails-unrelated-blocks.md
 TEST(LogDamageTest, LostFullRowFailsNoBlockThatItDoesNotDescribe) {
-  expect_known_bug("the unrelated block is unreadable", [] { expect_unrelated_block_after_log_damage(false); });
+  expect_unrelated_block_after_log_damage(false);
 }
 
-TEST(LogDamageTest, ReplicatedRowNeedsTwoMembers) {
+// The checkpoint then has no terms of the log's rows, like one of format version 4.
+void remove_log_terms(TestSet& set) {
+  for (SimulatedDisk& disk : set.get_cluster().get_disks())
+    edit_checkpoint(set, disk, [](Checkpoint& checkpoint) { checkpoint.checksums.log_terms.clear(); });
+}
+
+TEST(LogDamageTest, ReplicatedRowOfAnUnknownTermNeedsTwoMembers) {
   for (const uint32_t intact_position : {1, 4, 6}) {
     TestSet set(make_replication_options());
     VolumeModel& volume = set.create_full_volume();
     set.require_ok(set.write_blocks(volume, 0));
     set.wait_until_destaged();
     set.crash_controller();
+    remove_log_terms(set);
     const Superblock superblock = *read_superblock(set.get_disk(0));
     const Layout& layout = superblock.layout;
     const uint64_t row = list_log_rows(superblock).front();
@@ -118,6 +125,7 @@ void expect_complete_log_with_stale_block(uint32_t stale_term, uint32_t stale_po
   set.require_ok(set.write_blocks(volume, 0));
   set.wait_until_destaged();
   set.crash_controller();
+  remove_log_terms(set);
   const Superblock superblock = *read_superblock(set.get_disk(0));
   const Layout& layout = superblock.layout;
   const uint64_t row = list_log_rows(superblock).front();
@@ -366,7 +374,7 @@ TEST(LogDamageTest, ChecksumsAreCompleteOnlyWhenTheLogHasNoWriteVersionOfALostRe
 
 // The pass that replaces a discarded row frees little, so the next one needs a reserve of its own.
 TEST(LogDamageTest, LogThatFillsDuringAnEarlyPassKeepsRoomForTheNextPass) {
-  ClusterOptions options = make_cluster_options(4, 2);
+  ClusterOptions options = disable_log_replication(make_cluster_options(4, 2));
   options.stripe_area_size = 2 * kMiB;
   options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 1};
   TestSet set(options);

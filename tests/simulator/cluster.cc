@@ -20,7 +20,8 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
                      .segment_count = 96,
                      .state_log_size = 64 * kKiB,
                      .max_request_size = 256 * kKiB,
-                     .max_volume_count = 16},
+                     .max_volume_count = 16,
+                     .checksum_table = ChecksumTableOptions{}},
           .engine = {.io_timeout = 450ms,
                      .absence_timeout = 100ms,
                      .reconnect_grace = 5ms,
@@ -33,6 +34,8 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
 
 Cluster::Cluster(ClusterOptions options)
     : options_(options), scheduler_(options.seed, options.is_tracing), superblock_slots_(2 * kSuperblockSlotSize) {
+  // The set keeps the parts of the table that it is formatted with, until upgrade_controllers().
+  if (options_.format.checksum_table) options_.engine.added_checksum_table = options_.format.checksum_table;
   for (uint32_t index = 0; index < get_member_count(); ++index) add_disk();
 }
 

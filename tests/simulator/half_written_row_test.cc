@@ -3,7 +3,6 @@
 
 #include "engine/format/erasure_code.h"
 #include "simulator/journal_region.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -157,12 +156,15 @@ TEST_F(HalfWrittenRowTest, TwoTornParitiesDecodeADeadMember) {
   verify_recovery_without({3});
 }
 
-// journal/bugs/recover-decodes-half-written-rows.md
-TEST_F(HalfWrittenRowTest, TwoTornParitiesBesideNewDataDecodeADeadMember) {
+// The limit in docs/promises.md: one entry cannot check all the candidates.
+TEST_F(HalfWrittenRowTest, TwoTornParitiesBesideNewDataFailADeadMembersBlockUntilItReturns) {
   crash_with_torn_parities({BitMask{0b1010'0011}, BitMask{0b0001'1001}}, /*has_new_data=*/true);
   recover_without({3});
-  expect_known_bug("the block is lost",
-                   [this] { EXPECT_EQ(set.read_blocks(volume, get_block(3)), Status()) << "the block is lost"; });
+  EXPECT_FALSE(set.read_blocks(volume, get_block(3)).ok());
+  set.run_for(5s);
+  set.get_disk(get_member(3)).power_on();
+  set.run_for(1s);
+  for (const uint32_t position : {1, 2, 3}) EXPECT_EQ(set.read_blocks(volume, get_block(position)), Status());
 }
 
 TEST_F(HalfWrittenRowTest, TwoTornParitiesDecodeTwoDeadMembers) {

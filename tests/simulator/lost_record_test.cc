@@ -1,8 +1,7 @@
 // A record that has lost more than p fragments stops the recovery whenever its commit can be proved (J13).
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulator/journal_region.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -93,12 +92,49 @@ TEST_P(LostRecordTest, RecordWithoutAProofCountsAsTorn) {
   EXPECT_EQ(set_.get_status().state, SetState::kDegraded);
 }
 
-TEST_P(LostRecordTest, RecordWithoutAProofIsNotReadAsOld) {
-  expect_known_bug("P[123]: ", [this] {
-    write_record(/*are_checkpoints_written=*/false);
-    lose_record();
-    set_.read_blocks(volume_, 0).IgnoreError();
+// The limit in docs/promises.md. The blocks are read without the tenant, which would report their old content.
+TEST_P(LostRecordTest, RecordWithoutAProofIsReportedWithTheLaterOnes) {
+  const auto read_volume = [&] {
+    std::vector<uint8_t> bytes(8 * kBlockSize);
+    const auto handle = set_.call(set_.get_controller().open_volume(volume_.name)).value();
+    set_.require_ok(set_.call(handle->read_bytes(0, bytes)));
+    return bytes;
+  };
+  const std::vector<uint8_t> old_bytes = read_volume();
+  const DiskDescription& layout = set_.get_cluster().get_layout();
+  set_.set_delay_function([&](const OperationInfo& operation) -> Duration {
+    if (!operation.is_write()) return 0ms;
+    return operation.first_block * kBlockSize - layout.journal_offset < layout.journal_size ? 2ms : Duration(1min);
   });
+  // The second record is sent before the first has committed, so it does not prove that commit.
+  set_.start_request(volume_, {RequestType::kWrite, 0, kBlockSize});
+  set_.run_for(1ms);
+  set_.require_ok(set_.write_blocks(volume_, 5, 2));
+  fragments_ = list_data_fragments(set_);
+  const auto get_sequence = [](const StoredFragment& fragment) { return fragment.header.records.front().sequence; };
+  const uint64_t last_sequence = get_sequence(std::ranges::max(fragments_, {}, get_sequence));
+  std::erase_if(fragments_,
+                [&](const StoredFragment& fragment) { return get_sequence(fragment) != last_sequence - 1; });
+  lose_record();
+  std::vector<std::string> messages;
+  for (const Event& event : set_.get_cluster().get_events()) {
+    if (event.type == "write_dropped") messages.push_back(event.message);
+  }
+  EXPECT_THAT(messages, testing::ElementsAre(testing::AllOf(testing::HasSubstr("volume " + volume_.name + " "),
+                                                            testing::EndsWith("content: 0+4096, 20480+8192"))));
+  EXPECT_EQ(read_volume(), old_bytes);
+}
+
+// Two fragments are too few for a commit, and every member has shown that it has no further one.
+TEST_P(LostRecordTest, TornRecordIsNotReported) {
+  write_record(/*are_checkpoints_written=*/false);
+  crash_set();
+  for (const StoredFragment& fragment : std::span(fragments_).first(2))
+    set_.get_disk(fragment.member).get_media().flip_bits(fragment.header_block + 1);
+  for (const StoredFragment& fragment : std::span(fragments_).last(2))
+    set_.get_disk(fragment.member).get_media().overwrite_block(fragment.header_block, Block::get_zero_block());
+  set_.restart_controller();
+  EXPECT_EQ(set_.get_scheduler().get_counters()["event.write_dropped"], 0);
 }
 
 // The replacements are scanned without an error, but say nothing about the fragments of their predecessors (J7).

@@ -148,11 +148,9 @@ Task<> FaultInjector::corrupt_disk_during_recomputation() {
   SimulatedDisk& disk = monitor_.get_member_disk(random_.draw_below(cluster_.get_member_count()));
   record_fault("corrupt_disk_during_recomputation", {&disk});
   monitor_.permit_data_loss();
-  const uint64_t log_row = record.geometry.get_array_row(layout, (record.log_head - 1) % record.geometry.log_row_count);
-  for (uint32_t position = 0; position <= parity_count_; ++position) {
-    monitor_.get_member_disk(layout.get_member(log_row, position))
-        .get_media()
-        .corrupt_block(layout.get_row_offset(log_row) / kBlockSize);
+  for (const uint64_t row : list_sequence_rows(layout, record.geometry, record.log_head - 1)) {
+    for (const uint32_t member : layout.get_all_members())
+      monitor_.get_member_disk(member).get_media().corrupt_block(layout.get_row_offset(row) / kBlockSize);
   }
   const auto is_in_volume_row = [&](uint64_t block) {
     const uint64_t row = block - layout.get_row_offset(0) / kBlockSize;
@@ -174,7 +172,10 @@ Task<> FaultInjector::corrupt_disk_during_recomputation() {
 Task<> FaultInjector::upgrade_controllers() {
   if (cluster_.get_options().engine.added_checksum_table) co_return;
   record_command("upgrade");
-  cluster_.upgrade_controllers({.block_row_count = 16, .region_row_count = 2, .step_region_count = 4});
+  cluster_.upgrade_controllers({.block_row_count = 16,
+                                .region_row_count = 2,
+                                .step_region_count = 4,
+                                .has_replica_extents = random_.draw_one_in(2)});
   co_await crash_controller();
 }
 

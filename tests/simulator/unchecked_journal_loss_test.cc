@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/discard_bad_blocks.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -71,12 +70,14 @@ class CheckedJournalLossTest : public UncheckedJournalLossTest {
   CheckedJournalLossTest() : UncheckedJournalLossTest(make_cluster_options(4, 2), /*has_two_dead_members=*/true) {}
 };
 
-// journal/bugs/recover-decodes-half-written-rows.md
-TEST_F(CheckedJournalLossTest, HalfWrittenRowKeepsTheBlocksOfDeadMembers) {
-  expect_known_bug("the unchanged block is unreadable", [this] {
-    EXPECT_EQ(set.read_blocks(volume, kOtherBlock), Status()) << "the unchanged block is unreadable";
-  });
+// The limit in docs/promises.md: the row has more unknown blocks than parities.
+TEST_F(CheckedJournalLossTest, HalfWrittenRowFailsTheBlocksOfDeadMembersUntilTheyReturn) {
+  EXPECT_FALSE(set.read_blocks(volume, kOtherBlock).ok());
   EXPECT_EQ(set.read_blocks(volume, kOtherBlock + 1), Status());  // The same member's block in the next row.
+  set.run_for(5s);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.power_on();
+  set.run_for(1s);
+  for (const uint64_t block : {kOtherBlock, 2 * kOtherBlock}) EXPECT_EQ(set.read_blocks(volume, block), Status());
 }
 
 }  // namespace

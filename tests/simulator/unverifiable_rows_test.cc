@@ -1,6 +1,7 @@
 // Only rows that have lost their entries count as unverifiable while p members are lost (K7).
 #include <gtest/gtest.h>
 
+#include "simulator/checksum_area.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -24,7 +25,7 @@ Status discard_volume_blocks(TestSet& set, const std::string& name) {
 }
 
 TEST(UnverifiableRowsTest, DiscardOfAVolumeIgnoresRowsThatNeverHadEntries) {
-  TestSet set(remove_checksums(make_cluster_options(4, 2)));
+  TestSet set(disable_log_replication(remove_checksums(make_cluster_options(4, 2))));
   for (const uint32_t member : {4, 5}) set.remove_member(member);
   set.get_cluster().upgrade_controllers({.block_row_count = 16, .region_row_count = 2, .step_region_count = 4});
   set.restart_controller();
@@ -36,7 +37,7 @@ TEST(UnverifiableRowsTest, DiscardOfAVolumeIgnoresRowsThatNeverHadEntries) {
 }
 
 TEST(UnverifiableRowsTest, DiscardOfAVolumeIgnoresRowsOfOtherVolumes) {
-  TestSet set(4, 2);
+  TestSet set(disable_log_replication(make_cluster_options(4, 2)));
   for (const uint32_t member : {4, 5}) set.remove_member(member);
   set.create_volume("empty", 16 * kBlockSize);
   set.fill_volume(set.create_volume("full", 16 * kBlockSize));

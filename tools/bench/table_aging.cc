@@ -68,6 +68,8 @@ Result<Superblock> set_log_head(const BackingFile& file, double log_fraction) {
   ChecksumRecord& record = superblock->checkpoint.checksums;
   record.set_header_mask(kTerm, static_cast<uint32_t>(superblock->set_uuid.low));
   record.log_head = static_cast<uint64_t>(std::ceil(record.geometry.get_max_log_length() * log_fraction));
+  // These rows have no replica rows, which no takeover without damage reads.
+  record.geometry.first_replicated_sequence = record.log_head;
   do {
     const uint64_t region_count = record.geometry.get_region_count(superblock->layout);
     record.advance_merge(superblock->layout, record.log_head * record.next_region / region_count);

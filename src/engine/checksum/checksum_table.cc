@@ -35,9 +35,10 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   // After uniform writes, no region's vector then grows.
   loaded_entry_capacity_ =
       (record.log_head - record.log_tail) * layout_.data_count * kLogBlockRecordCount / regions_.size() * 9 / 8;
-  log_write_versions_.resize(geometry_.log_row_count);
+  // The last replica extent may have rows beyond those of the last log row.
+  log_rows_.resize(geometry_.log_row_count + layout_.get_extent_row_count());
   for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)
-    set_log_write_version(sequence, WriteVersion{.serial = sequence});
+    set_log_write_version(sequence, WriteVersion{record.find_log_term(sequence), sequence});
   uncovered_ranges_.assign(record.later_uncovered_rows.begin(), record.later_uncovered_rows.end());
   if (record.uncovered_rows.get_count() != 0)
     uncovered_ranges_.insert(uncovered_ranges_.begin(), record.uncovered_rows);
@@ -48,6 +49,12 @@ void ChecksumTable::create(const ChecksumRecord& record) {
       is_undamaged_and_computing ? record.uncovered_rows.begin : layout_.get_row_count() - record.uncomputed_row_count;
   unconverted_row_count_ = record.unconverted_row_count;
   exists_ = true;
+}
+
+void ChecksumTable::add_replica_extents(ChecksumGeometry geometry) {
+  ECVOL_CHECK(get_geometry().replica_extents.empty());
+  extended_geometry_ = std::move(geometry);
+  has_added_replicas_ = true;
 }
 
 WriteVersion ChecksumTable::Region::get_row_write_version(uint64_t row_index) const {
@@ -68,8 +75,8 @@ TableBlockId ChecksumTable::get_block_id(uint64_t block_index, WriteVersion writ
 }
 
 std::optional<uint64_t> ChecksumTable::find_block_index(BlockLocation location) const {
-  const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, location.row);
-  if (!table_row || *table_row < geometry_.log_row_count) return std::nullopt;
+  const std::optional<uint64_t> table_row = get_geometry().find_table_row(layout_, location.row);
+  if (!table_row || find_log_row(*table_row)) return std::nullopt;
   const uint64_t region = get_stored_region(*table_row);
   const uint64_t row_index = (*table_row - geometry_.log_row_count) % geometry_.region_row_count;
   const uint64_t index = region * region_block_count_ + row_index * layout_.data_count + location.position;
@@ -116,12 +123,21 @@ void ChecksumTable::fill_slot(CacheSlot& slot, uint64_t block_index, const Block
   region.changes.apply_to(first_index, parts);
 }
 
+std::optional<std::pair<uint64_t, uint32_t>> ChecksumTable::find_log_row(uint64_t table_row) const {
+  if (!geometry_.is_log_table_row(layout_, table_row)) return std::nullopt;
+  if (table_row < geometry_.log_row_count) return std::pair(table_row, 0U);
+  const uint64_t index = table_row - geometry_.get_first_replica_table_row(layout_);
+  return std::pair(index / get_max_replica_count(layout_), 1 + index % get_max_replica_count(layout_));
+}
+
 void ChecksumTable::find_write_version(uint64_t table_row, RowChecksums& checksums) const {
   checksums.check = RowCheck::kUnused;
   std::optional<WriteVersion> write_version;
-  if (table_row < geometry_.log_row_count) {
+  const auto log_row = find_log_row(table_row);
+  if (log_row) {
+    const auto [index, bit] = *log_row;
     const std::lock_guard lock(mutex_);
-    write_version = log_write_versions_[table_row];
+    if (log_rows_[index].used_rows.contains(bit)) write_version = log_rows_[index].write_version;
   } else {
     const uint64_t copy_index = (table_row - geometry_.log_row_count) / geometry_.region_row_count;
     const uint64_t row_index = (table_row - geometry_.log_row_count) % geometry_.region_row_count;
@@ -137,6 +153,7 @@ void ChecksumTable::find_write_version(uint64_t table_row, RowChecksums& checksu
   checksums.check = RowCheck::kWriteVersion;
   checksums.write_version = *write_version;
   checksums.header_masks = header_masks_;
+  checksums.is_log_row = log_row.has_value();
 }
 
 std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
@@ -144,7 +161,7 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
   checksums.check = RowCheck::kNone;
   checksums.is_unconverted = false;
   if (!exists()) return std::nullopt;
-  if (const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, row)) {
+  if (const std::optional<uint64_t> table_row = get_geometry().find_table_row(layout_, row)) {
     find_write_version(*table_row, checksums);
     return std::nullopt;
   }
@@ -197,7 +214,7 @@ std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask 
 
 void ChecksumTable::prefetch_region(uint64_t row) const {
   if (!exists()) return;
-  const std::optional<uint64_t> table_row = geometry_.find_table_row(layout_, row);
+  const std::optional<uint64_t> table_row = get_geometry().find_table_row(layout_, row);
   const uint64_t region = table_row ? get_stored_region(*table_row) : row / region_span_;
   __builtin_prefetch(&get_shard(region), 1);
   __builtin_prefetch(&regions_[region].write_version);
@@ -207,7 +224,8 @@ void ChecksumTable::prefetch_region(uint64_t row) const {
 }
 
 void ChecksumTable::prefetch_entry(BlockLocation location) {
-  if (!exists() || location.position >= layout_.data_count || geometry_.find_table_row(layout_, location.row)) return;
+  if (!exists() || location.position >= layout_.data_count || get_geometry().find_table_row(layout_, location.row))
+    return;
   const uint64_t region = location.row / region_span_;
   const std::lock_guard lock(get_shard(region).mutex);
   regions_[region].changes.get_entries().prefetch(get_index(location));
@@ -291,9 +309,11 @@ void ChecksumTable::finish_load(bool is_complete) {
   is_loading_ = false;
 }
 
-void ChecksumTable::set_log_write_version(uint64_t sequence, std::optional<WriteVersion> write_version) {
+void ChecksumTable::set_log_write_version(uint64_t sequence, std::optional<WriteVersion> write_version,
+                                          uint32_t replica_count) {
   const std::lock_guard lock(mutex_);
-  log_write_versions_[sequence % log_write_versions_.size()] = write_version;
+  log_rows_[sequence % geometry_.log_row_count] =
+      write_version ? LogRow{*write_version, BitMask::make_prefix(1 + replica_count)} : LogRow{};
 }
 
 WriteVersion ChecksumTable::get_region_write_version(uint64_t region) const {
@@ -462,23 +482,26 @@ void ChecksumTable::mark_rows_converted(RowRange rows) {
 
 void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {
   // A row that an earlier term has discarded is wrong on every member, until a pass has replaced it.
-  if (exists() && was_damaged_earlier_ && is_loading() && geometry_.find_table_row(layout_, row)) return;
+  if (exists() && was_damaged_earlier_ && is_loading() && get_geometry().find_table_row(layout_, row)) return;
   validity_.suspect_member(member, row);
 }
 
 bool ChecksumTable::may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const {
-  return exists() && was_damaged_earlier_ && uncovered_end_ != 0 && geometry_.find_table_row(layout_, location.row) &&
+  return exists() && was_damaged_earlier_ && uncovered_end_ != 0 &&
+         get_geometry().find_table_row(layout_, location.row) &&
          (is_all_zero({block, kBlockSize}) || verify_write_version(location, header_masks_, block));
 }
 
 void ChecksumTable::discard_table_row(uint64_t row) {
-  const uint64_t table_row = geometry_.find_table_row(layout_, row).value();
+  const uint64_t table_row = get_geometry().find_table_row(layout_, row).value();
   RowChecksums checksums;
   find_write_version(table_row, checksums);
   if (checksums.check == RowCheck::kUnused) return;
   record_damage();
-  if (table_row < geometry_.log_row_count) {
-    set_log_write_version(table_row, std::nullopt);
+  if (const auto log_row = find_log_row(table_row)) {
+    const std::lock_guard lock(mutex_);
+    BitMask& used_rows = log_rows_[log_row->first].used_rows;
+    used_rows = used_rows - BitMask::make_single(log_row->second);
   } else {
     const uint64_t region = get_stored_region(table_row);
     const std::lock_guard lock(get_shard(region).mutex);
@@ -491,7 +514,7 @@ void ChecksumTable::discard_table_row(uint64_t row) {
 
 bool ChecksumTable::is_row_discarded(uint64_t row) const {
   RowChecksums checksums;
-  find_write_version(geometry_.find_table_row(layout_, row).value(), checksums);
+  find_write_version(get_geometry().find_table_row(layout_, row).value(), checksums);
   return checksums.check == RowCheck::kUnused;
 }
 
@@ -501,7 +524,7 @@ bool ChecksumTable::has_discarded_rows(uint64_t region) const {
 }
 
 void ChecksumTable::request_recomputation(uint64_t row) {
-  const uint64_t region = get_stored_region(geometry_.find_table_row(layout_, row).value());
+  const uint64_t region = get_stored_region(get_geometry().find_table_row(layout_, row).value());
   record_damage();
   const std::lock_guard lock(get_shard(region).mutex);
   if (!std::exchange(regions_[region].has_recomputation_request, true)) ++discard_count_;

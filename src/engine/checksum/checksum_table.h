@@ -38,7 +38,10 @@ class ChecksumTable {
   // finish_load().
   void create(const ChecksumRecord& record);
   bool exists() const { return exists_.load(); }
-  const ChecksumGeometry& get_geometry() const { return geometry_; }
+  // A reference stays valid, but lacks replica extents that are added later.
+  const ChecksumGeometry& get_geometry() const { return has_added_replicas_.load() ? extended_geometry_ : geometry_; }
+  // At most once. `geometry` differs only in its replica extents, which are durable in the checkpoint.
+  void add_replica_extents(ChecksumGeometry geometry);
   std::span<const HeaderMask> get_header_masks() const { return header_masks_; }
   uint64_t get_cached_bytes() const { return cached_block_count_.load() * kBlockSize; }
 
@@ -62,8 +65,8 @@ class ChecksumTable {
   // Without `is_complete` any entry may be outdated.
   void finish_load(bool is_complete);
 
-  // The log. A row without a write version is unused.
-  void set_log_write_version(uint64_t sequence, std::optional<WriteVersion> write_version);
+  // The log. A row without a write version is unused, and so are its replica rows from `replica_count` on.
+  void set_log_write_version(uint64_t sequence, std::optional<WriteVersion> write_version, uint32_t replica_count = 0);
   // The log relies on a discarded row until a pass that started later has ended. A restart before that has to
   // recompute the row's checksums again.
   uint64_t get_discard_count() const { return discard_count_.load(); }
@@ -158,6 +161,10 @@ class ChecksumTable {
     RegionChanges changes;
     std::unique_ptr<RegionChanges> frozen_changes;  // Older. They are being merged.
   };
+  struct LogRow {
+    WriteVersion write_version;
+    BitMask used_rows;  // Bit 0 is the row itself, and the following ones are its replica rows.
+  };
   struct CacheSlot {
     // Whether the block `index` is needed repeatedly. Replacing a block costs more than a lookup and gains nothing
     // under a uniform load, so it takes several misses without any other use of the slot between them.
@@ -195,6 +202,8 @@ class ChecksumTable {
   bool is_uncovered(uint64_t row) const;
   // `mutex_` is held.
   void update_uncovered_bounds();
+  // The index in `log_rows_`, and the bit in LogRow::used_rows. Nothing for a row of a region.
+  std::optional<std::pair<uint64_t, uint32_t>> find_log_row(uint64_t table_row) const;
   void find_write_version(uint64_t table_row, RowChecksums& checksums) const;
 
   const Layout& layout_;
@@ -203,6 +212,8 @@ class ChecksumTable {
   const uint64_t cache_size_;
   PoolReserve* const cache_reserve_;
   ChecksumGeometry geometry_;
+  ChecksumGeometry extended_geometry_;
+  std::atomic<bool> has_added_replicas_ = false;
   std::vector<HeaderMask> header_masks_;
   uint64_t region_span_ = 0;
   uint64_t region_block_count_ = 0;
@@ -216,7 +227,7 @@ class ChecksumTable {
   std::atomic<uint64_t> unconverted_row_count_ = 0;
 
   mutable std::mutex mutex_;  // For what follows. The atomics are read without it.
-  std::vector<std::optional<WriteVersion>> log_write_versions_;
+  std::vector<LogRow> log_rows_;
   std::vector<uint64_t> blocking_rows_;
   std::atomic<uint64_t> discard_count_ = 0;
   std::atomic<uint64_t> replaced_discard_count_ = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/checksum/replicated_row.h"
+
 namespace ecvol {
 namespace {
 
@@ -25,6 +27,8 @@ class RowVerifier {
       return !is_conclusive;
     });
     if (!checksums_.can_verify()) add_unchecked_stored_candidates();
+    if (checksums_.check == RowCheck::kWriteVersion && checksums_.is_log_row && with_candidate_ != data_)
+      add_replica_candidates();
     verdict_.known = with_candidate_ - ambiguous_;
     if (ambiguous_.get_count() == 1 && usable_.contains_all(ambiguous_)) verdict_.contradicted = ambiguous_;
 
@@ -130,6 +134,13 @@ class RowVerifier {
     with_candidate_.insert(position);
     values_[position] = block;
     return true;
+  }
+
+  void add_replica_candidates() {
+    const std::optional<RowBlocks> blocks = restore_replicated_row(layout_, code_, checksums_, evidence_);
+    verdict_.is_replicated = blocks.has_value();
+    for (const uint32_t position : blocks ? data_ - with_candidate_ : BitMask{})
+      add_candidate(position, verdict_.decoded_blocks.emplace_back(blocks.value()[position]).data());
   }
 
   // Without an entry, a wrong data block cannot be told from parities that have all missed its last write.

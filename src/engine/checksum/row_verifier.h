@@ -21,6 +21,7 @@ struct RowVerdict {
   BitMask placeholders;  // Data blocks that are zeros in `codeword`, because fewer than k blocks define it.
   // `codeword` is the stored one although some blocks stay unknown, so it validates the blocks that have returned.
   bool is_codeword_confirmed = false;
+  bool is_replicated = false;  // One block gives `codeword`, so no write takes evidence away.
 };
 
 // Whether a block that passes its check is right even if it has a lost mark.

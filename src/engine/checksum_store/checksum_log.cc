@@ -19,8 +19,12 @@ ChecksumLog::ChecksumLog(Array& array, ChecksumRecord record, RecordHandler reco
 
 std::vector<uint64_t> ChecksumLog::list_window_rows() const {
   std::vector<uint64_t> rows;
-  for (uint64_t sequence = record_.log_head; rows.size() < geometry_.get_log_window(); ++sequence)
-    rows.push_back(geometry_.get_array_row(layout_, sequence % geometry_.log_row_count));
+  for (uint64_t sequence = record_.log_head; sequence < record_.log_head + geometry_.get_log_window(); ++sequence) {
+    rows.push_back(geometry_.get_log_row(layout_, sequence));
+    for (uint32_t index = 0; record_.geometry.has_replica_rows(sequence) && index < get_max_replica_count(layout_);
+         ++index)
+      rows.push_back(record_.geometry.get_replica_row(layout_, sequence, index));
+  }
   return rows;
 }
 
@@ -75,15 +79,46 @@ std::vector<LogRecord> ChecksumLog::list_step_records(const MergeStep& step) con
   return records;
 }
 
-// A row whose records fit one block has them in every data block, so that it outlasts more than p losses (K7).
-void ChecksumLog::replicate_last_row(std::vector<LogRecord>& records) const {
-  const size_t count = records.size() % row_record_count_;
-  if (count == 0 || count >= kLogBlockRecordCount) return;
-  const size_t begin = records.size() - count;
-  records.resize(begin + row_record_count_);
-  records[begin + kLogBlockRecordCount - 1] = LogRecord::make_replica_mark();
-  for (size_t index = begin + kLogBlockRecordCount; index < records.size(); ++index)
-    records[index] = records[index - kLogBlockRecordCount];
+// The records outlast the loss of all but one block of each row: a row whose records fit one block is replicated
+// itself, and a longer one has them in replica rows too (K7).
+uint32_t ChecksumLog::encode_log_row(uint64_t sequence, std::span<const LogRecord> records,
+                                     std::vector<RowUpdate>& updates) const {
+  const Context& context = array_.context;
+  const WriteVersion write_version{static_cast<uint32_t>(context.term), sequence};
+  const uint64_t row = geometry_.get_log_row(layout_, sequence);
+  if (records.size() <= kReplicaRecordCount && context.options.replicates_log_rows) {
+    updates.push_back(encode_replicated_row(context, row, write_version, record_.header_masks, records));
+    return 0;
+  }
+  updates.push_back(encode_table_row(context, row, write_version, record_.header_masks,
+                                     {reinterpret_cast<const uint8_t*>(records.data()), records.size_bytes()},
+                                     kLogBlockRecordCount * kLogRecordSize));
+  const uint32_t replica_count = record_.geometry.has_replica_rows(sequence) ? count_replica_rows(records.size()) : 0;
+  for (uint32_t index = 0; index < replica_count; ++index) {
+    const auto part = records.first(std::min<size_t>(records.size(), kReplicaRecordCount));
+    records = records.subspan(part.size());
+    updates.push_back(encode_replicated_row(context, record_.geometry.get_replica_row(layout_, sequence, index),
+                                            write_version, record_.header_masks, part));
+  }
+  return replica_count;
+}
+
+void ChecksumLog::add_replica_extents(std::vector<ExtentRun> extents) {
+  added_replica_extents_ = std::move(extents);
+  array_.checksum_queue.changed.notify_all();
+}
+
+// Until a checkpoint has the extents, a later controller would take them for free ones, which hold zeros.
+Task<> ChecksumLog::commit_replica_extents() {
+  record_.geometry.replica_extents = std::exchange(added_replica_extents_, {});
+  record_.geometry.first_replicated_sequence = record_.log_head;
+  record_.has_earlier_headers |= record_.log_head != record_.log_tail;
+  ECVOL_CHECK(record_.is_valid(layout_));
+  co_await record_handler_(record_);
+  if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return;
+  array_.checksums.add_replica_extents(record_.geometry);
+  has_earlier_headers_ |= record_.has_earlier_headers;
+  array_.checksum_queue.changed.notify_all();
 }
 
 // Each write takes a row, so one starts only every few checkpoints. Behind a slow disk they become rarer, so that the
@@ -101,7 +136,13 @@ Task<> ChecksumLog::run() {
   while (true) {
     const uint64_t ticket = changed.get_ticket();
     if (array_.context.scope.is_stopped() || is_closed_) break;
-    if (const TimePoint write_time = get_next_write_time(); get_time() < write_time) {
+    if (!added_replica_extents_.empty()) {
+      if (writes_.empty()) {
+        co_await commit_replica_extents();
+      } else {
+        co_await changed.wait(ticket);
+      }
+    } else if (const TimePoint write_time = get_next_write_time(); get_time() < write_time) {
       co_await changed.wait(ticket, write_time);
     } else if (!co_await try_start_write()) {
       co_await changed.wait(ticket);
@@ -142,17 +183,13 @@ Task<bool> ChecksumLog::try_start_write() {
   const bool has_new_coverage = writes_.empty() && encode_value(add_coverage(record_)) != encode_value(record_);
   if (!step_ && records.empty() && callbacks.empty() && !has_new_coverage) co_return false;
 
-  if (array_.context.options.replicates_log_rows) replicate_last_row(records);
-  const Bytes payload(reinterpret_cast<const uint8_t*>(records.data()), records.size() * kLogRecordSize);
+  Write& write = writes_.emplace_back(array_);
   std::vector<RowUpdate> updates;
   for (size_t index = 0; index < records.size(); index += row_record_count_, ++head) {
-    updates.push_back(encode_table_row(array_.context, geometry_.get_array_row(layout_, head % geometry_.log_row_count),
-                                       {static_cast<uint32_t>(array_.context.term), head}, record_.header_masks,
-                                       payload.subspan(index * kLogRecordSize), kLogBlockRecordCount * kLogRecordSize));
+    const auto row_records = std::span(records).subspan(index, std::min(row_record_count_, records.size() - index));
+    write.replica_counts.push_back(encode_log_row(head, row_records, updates));
   }
-  array_.context.counters.checksum_log_rows.add(updates.size());
-  Write& write = writes_.emplace_back(array_);
-  write.end_sequence = head;
+  array_.context.counters.checksum_log_rows.add(write.replica_counts.size());
   if (std::exchange(step_, std::nullopt)) {
     write.step_start_sequence = step_start_sequences_.front();
     next_record_.advance_merge(layout_, step_start_sequences_.front());
@@ -166,9 +203,11 @@ Task<bool> ChecksumLog::try_start_write() {
 }
 
 void ChecksumLog::advance_record(const Write& write) {
-  for (; record_.log_head < write.end_sequence; ++record_.log_head)
-    array_.checksums.set_log_write_version(record_.log_head,
-                                           WriteVersion{static_cast<uint32_t>(array_.context.term), record_.log_head});
+  const auto term = static_cast<uint32_t>(array_.context.term);
+  for (const uint32_t replica_count : write.replica_counts) {
+    array_.checksums.set_log_write_version(record_.log_head, WriteVersion{term, record_.log_head}, replica_count);
+    record_.append_log_row(term);
+  }
   if (write.step_start_sequence) record_.advance_merge(layout_, *write.step_start_sequence);
   record_ = add_coverage(std::move(record_));
   ECVOL_CHECK(record_.is_valid(layout_), record_.log_tail, record_.log_head, record_.next_region);

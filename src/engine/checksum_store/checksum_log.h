@@ -47,6 +47,8 @@ class ChecksumLog {
   void record_rewritten_headers();
   // Whether a controller that crashed may have begun the next step.
   bool may_have_begun_step() const;
+  // Gives the later rows replica rows in the zeroed `extents`, and has the merge replace the earlier ones.
+  void add_replica_extents(std::vector<ExtentRun> extents);
   // Lets run() return after the writes that are in flight.
   void close();
 
@@ -55,7 +57,7 @@ class ChecksumLog {
     explicit Write(Array& array) : rows(array) {}
     TableWrites rows;
     bool is_published = false;
-    uint64_t end_sequence = 0;
+    std::vector<uint32_t> replica_counts;  // For each of its log rows.
     TimePoint start_time = get_time();
     std::optional<uint64_t> step_start_sequence;  // If it holds a step.
     std::vector<Callback> callbacks;
@@ -64,7 +66,9 @@ class ChecksumLog {
   TimePoint get_next_write_time() const;
   void append_entries(std::span<const BlockLocation> locations, std::vector<LogRecord>& records) const;
   std::vector<LogRecord> list_step_records(const MergeStep& step) const;
-  void replicate_last_row(std::vector<LogRecord>& records) const;
+  // Adds the log row `sequence` and its replica rows to `updates`, and returns the number of the latter.
+  uint32_t encode_log_row(uint64_t sequence, std::span<const LogRecord> records, std::vector<RowUpdate>& updates) const;
+  Task<> commit_replica_extents();
   // Returns false if there is nothing to write, or no space for it.
   Task<bool> try_start_write();
   Task<> commit_writes();
@@ -83,6 +87,7 @@ class ChecksumLog {
   std::deque<uint64_t> step_start_sequences_;  // Of the steps that have begun and are in no write yet.
   std::optional<MergeStep> step_;
   std::vector<BlockLocation> relogged_locations_;  // They precede the tenants' records.
+  std::vector<ExtentRun> added_replica_extents_;   // No write starts until they are committed.
   uint64_t committed_step_count_ = 0;
   bool is_damage_committed_ = record_.was_damaged;
   bool has_earlier_headers_ = record_.has_earlier_headers;

@@ -61,6 +61,10 @@ Task<Status> ChecksumStore::create_table(ChecksumGeometry geometry) {
   co_return Status{};
 }
 
+Task<> ChecksumStore::add_replica_extents(std::vector<ExtentRun> extents) {
+  co_await call_on(channels_.front()->get_executor(), [&] { log_->add_replica_extents(std::move(extents)); });
+}
+
 Task<> ChecksumStore::zero_rows(std::vector<uint64_t> rows, TableWrites& writes) {
   std::vector<RowUpdate> updates;
   updates.reserve(rows.size());

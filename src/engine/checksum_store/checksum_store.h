@@ -23,6 +23,8 @@ class ChecksumStore {
   void start(bool was_stopped_cleanly, AlternateReader read_alternate);
   // Gives a set of format version 1 a table in the zeroed `geometry.extents`, with every row uncovered.
   Task<Status> create_table(ChecksumGeometry geometry);
+  // Gives the log of an earlier release the zeroed replica `extents`.
+  Task<> add_replica_extents(std::vector<ExtentRun> extents);
   // Also true for a set without a table.
   Task<bool> wait_until_loaded(TimePoint deadline);
   // Empty unless the load waits for a row of the log that is damaged or needs an absent member.

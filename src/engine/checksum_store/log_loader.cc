@@ -7,8 +7,9 @@
 #include <set>
 
 #include "engine/array/row_reader.h"
+#include "engine/checksum/replicated_row.h"
 #include "engine/checksum_store/log_row_decoder.h"
-#include "engine/checksum_store/table_writes.h"
+#include "engine/checksum_store/replica_reader.h"
 #include "engine/metadata/current_block.h"
 
 namespace ecvol {
@@ -30,10 +31,6 @@ std::vector<SessionId> list_session_ids(const Array& array) {
   for (const uint32_t member : array.context.layout.get_all_members())
     ids.push_back(array.sessions.get_session_id(member));
   return ids;
-}
-
-bool is_replica(const Block& block) {
-  return get_block_payload<LogRecord>(block).back() == LogRecord::make_replica_mark();
 }
 
 class LogLoader {
@@ -86,34 +83,49 @@ class LogLoader {
     }
     for (std::vector<LogRecord>& records : chunk)
       records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
-    const uint64_t region_span = geometry_.get_region_span(layout_);
     for (uint64_t sequence = end; sequence-- > begin;) {
-      RowRead& row = rows[sequence - begin];
-      if (!row.is_successful || !record_term(sequence, row))
-        row = co_await repeat_read(channels, sequence, suspect_members[sequence - begin]);
-      if (array_.context.scope.is_stopped()) co_return false;
-      // The other rows still give the write versions of regions.
-      if (!row.is_successful) {
-        discard_row(row.row);
+      const RowRead& row = rows[sequence - begin];
+      if (row.is_successful && record_term(sequence, row)) {
+        add_row(sequence, row, chunk);
         continue;
       }
-      for (uint32_t position = is_replica(row.blocks[0]) ? 1 : layout_.data_count; position-- > 0;) {
-        for (const LogRecord& record : get_block_payload<LogRecord>(row.blocks[position]) | std::views::reverse) {
-          if (record.get_kind() == LogRecord::Kind::kPadding) continue;
-          if (array_.checksums.is_record_valid(record)) {
-            chunk[record.get_region(region_span) / kAdjacentRegionCount % chunk.size()].push_back(record);
-          } else {
-            discard_row(row.row);
-          }
-        }
-      }
+      const bool is_read = co_await repeat_read(channels, sequence, suspect_members[sequence - begin], chunk);
+      if (array_.context.scope.is_stopped()) co_return false;
+      // The other rows still give the write versions of regions.
+      if (!is_read) discard_row(row.row);
     }
     co_return true;
   }
 
-  // Returns an unsuccessful read if the row is given up or the scope stops. `suspect_members` were marked as wrong
-  // before the load.
-  Task<RowRead> repeat_read(Channels& channels, uint64_t sequence, BitMask suspect_members) {
+  // Adds `records` of the log row `row` in reverse order, and returns how many of them are no padding.
+  size_t add_records(uint64_t row, std::span<const LogRecord> records, Chunk& chunk) {
+    const uint64_t region_span = geometry_.get_region_span(layout_);
+    size_t record_count = 0;
+    for (const LogRecord& record : records | std::views::reverse) {
+      if (record.get_kind() == LogRecord::Kind::kPadding) continue;
+      ++record_count;
+      if (array_.checksums.is_record_valid(record)) {
+        chunk[record.get_region(region_span) / kAdjacentRegionCount % chunk.size()].push_back(record);
+      } else {
+        discard_row(row);
+      }
+    }
+    return record_count;
+  }
+
+  void add_row(uint64_t sequence, const RowRead& row, Chunk& chunk) {
+    const bool is_replicated = has_replica_mark(row.blocks[0]);
+    size_t record_count = 0;
+    for (uint32_t position = is_replicated ? 1 : layout_.data_count; position-- > 0;)
+      record_count += add_records(row.row, get_block_payload<LogRecord>(row.blocks[position]), chunk);
+    if (!is_replicated && is_complete_ && geometry_.has_replica_rows(sequence)) {
+      array_.checksums.set_log_write_version(sequence, read_write_version(row.blocks[0].data()),
+                                             count_replica_rows(record_count));
+    }
+  }
+
+  // Returns false if the row is given up or the scope stops. `suspect_members` were marked as wrong before the load.
+  Task<bool> repeat_read(Channels& channels, uint64_t sequence, BitMask suspect_members, Chunk& chunk) {
     Context& context = array_.context;
     bool has_term = false;
     bool is_waiting = false;
@@ -128,7 +140,7 @@ class LogLoader {
     for (Duration delay = context.options.reconnect_grace; !context.scope.is_stopped();) {
       wait_.repeated_row = row.row;
       const BitMask retried_members = suspend_marks(row.row, suspect_members);
-      remove_media_error_marks(row.row);
+      remove_media_error_marks(array_.validity, row.row);
       const std::vector<SessionId> session_ids = list_session_ids(array_);
       const std::vector<RowRead> rows = co_await read_rows(
           array_, channels, {make_read(sequence)},
@@ -140,19 +152,28 @@ class LogLoader {
       row = rows.front();
       if (!row.is_successful)
         row.is_successful = co_await try_decode_with_other_disks(array_, channels, read_alternate_, row);
-      if (row.is_successful && record_term(sequence, row)) co_return row;
-      if (row.is_successful) continue;
+      if (row.is_successful && !record_term(sequence, row)) continue;
+      if (row.is_successful) {
+        add_row(sequence, row, chunk);
+        co_return true;
+      }
       // A stale block that passes for any term spoils every decoding, until the other blocks have given the term.
       if (row.is_damaged && !(row.present & layout_.get_data_positions()).is_empty() &&
           !std::exchange(has_term, true)) {
         record_term(sequence, row);
         continue;
       }
+      const ReplicaRead replicas = co_await read_replicated_records(array_, channels, sequence);
+      if (replicas.records) {
+        add_records(row.row, *replicas.records, chunk);
+        co_return true;
+      }
       if (row.is_damaged) {
-        if (context.options.replicates_log_rows && co_await try_read_replicas(channels, sequence, row)) co_return row;
         // One discarded row uncovers every row of the array, so the others are not worth a wait.
         if (!is_complete_ || is_array_uncovered_) break;
-        if (!may_row_return(row.row) && session_ids == list_session_ids(array_)) break;
+        const bool may_return =
+            may_row_return(row.row) || (replicas.missing_row && may_row_return(*replicas.missing_row));
+        if (!may_return && session_ids == list_session_ids(array_)) break;
         wait_.row = row.row;
         if (context.loss_consent.request_consent(LossKind::kChecksumLogRow, {loss_id})) {
           context.emit_event(EventSeverity::kCritical, "data_loss_accepted",
@@ -164,41 +185,7 @@ class LogLoader {
       co_await context.scope.sleep_for(delay);
       if (row.is_damaged) delay = std::min(2 * delay + 1ms, context.timeouts.min_repair_pass_interval);
     }
-    co_return make_read(sequence);
-  }
-
-  // One data block gives a whole replicated row. It may be from a crashed term, so a second member must confirm it.
-  Task<bool> try_read_replicas(Channels& channels, uint64_t sequence, RowRead& row) {
-    const Context& context = array_.context;
-    const BitMask members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
-                            array_.validity.get_invalid_members(row.row);
-    std::vector<PositionBlock> stored;
-    Block newest;
-    for (const uint32_t position : layout_.get_positions(row.row, members)) {
-      RowRead read = make_read(sequence);
-      read.first_choice = BitMask::make_single(position);
-      const std::vector<RowRead> reads = co_await read_rows(
-          array_, channels, {read}, {.deadline = context.get_io_deadline(), .skips_damaged_rows = true});
-      if (!reads.front().is_successful) continue;
-      const Block& block = stored.emplace_back(PositionBlock{position, reads.front().blocks[position]}).block;
-      if (position < layout_.data_count &&
-          (!newest || read_write_version(block.data()) > read_write_version(newest.data())))
-        newest = block;
-    }
-    if (!newest || !is_replica(newest)) co_return false;
-    const WriteVersion write_version = read_write_version(newest.data());
-    std::vector<Block> blocks;
-    while (blocks.size() < layout_.data_count) blocks.push_back(Block::copy_from(newest.data()));
-    const RowUpdate update =
-        complete_table_row(context, row.row, write_version, array_.checksums.get_header_masks(), blocks);
-    const auto is_confirming = [&](const PositionBlock& content) {
-      return std::ranges::equal(content.block.get_bytes(), update.blocks[content.position].block.get_bytes());
-    };
-    if (std::ranges::count_if(stored, is_confirming) < 2) co_return false;
-    array_.checksums.set_log_write_version(sequence, write_version);
-    for (const auto& [position, block] : update.blocks) row.blocks[position] = block;
-    row.is_successful = true;
-    co_return true;
+    co_return false;
   }
 
   // Whether a block of the row is unreadable, or is on an absent disk, a replaced one or a member's other disk.
@@ -270,14 +257,6 @@ class LogLoader {
     return write_version;
   }
 
-  // No window runs during the load, so the loader itself reads unreadable blocks again.
-  void remove_media_error_marks(uint64_t row) {
-    for (const uint32_t member : array_.validity.get_invalid_members(row)) {
-      if (array_.validity.has_mark(member, RowMark::kUnreadable, row))
-        array_.validity.remove_mark(member, RowMark::kRepairable, row);
-    }
-  }
-
   // A full state log omits the marks that tell media errors from wrong content, so these blocks may be intact.
   BitMask find_wrong_members(uint64_t row) const {
     const Validity& validity = array_.validity;
@@ -311,13 +290,13 @@ class LogLoader {
 
   RowRead make_read(uint64_t sequence) const {
     RowRead row;
-    row.row = geometry_.get_array_row(layout_, sequence % geometry_.log_row_count);
+    row.row = geometry_.get_log_row(layout_, sequence);
     row.first_choice = layout_.get_data_positions();
     return row;
   }
 
-  // The row's term is not recorded, but fewer than k of its blocks can be stale, so the highest one is right. Returns
-  // whether all blocks have it.
+  // The checkpoint may lack the row's term, but fewer than k of its blocks can be stale, so the highest one is right.
+  // Returns whether all blocks have it.
   bool record_term(uint64_t sequence, const RowRead& row) {
     std::set<WriteVersion> write_versions;
     for (const uint32_t position : row.present & layout_.get_data_positions())

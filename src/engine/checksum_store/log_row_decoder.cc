@@ -1,15 +1,12 @@
 #include "engine/checksum_store/log_row_decoder.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
-#include "engine/checksum/row_solver.h"
+#include "engine/checksum/replicated_row.h"
 
 namespace ecvol {
 namespace {
-
-using RowBlocks = std::array<Block, kMaxMemberCount>;
 
 bool try_decode_blocks(Array& array, RowBlocks blocks, RowRead& row) {
   const Layout& layout = array.context.layout;
@@ -33,7 +30,7 @@ bool try_decode_blocks(Array& array, RowBlocks blocks, RowRead& row) {
     checksums.write_version = std::max(checksums.write_version, read_write_version(blocks[position].data()));
   drop_corrupt_blocks();
   CodewordBuffers outputs;
-  RowBlocks decoded;
+  RowBlocks decoded(layout.get_member_count());
   for (const uint32_t position : layout.get_all_members())
     outputs[position] = (decoded[position] = Block::allocate()).data();
   if (evidence.available.get_count() < layout.data_count ||
@@ -53,7 +50,7 @@ Task<bool> try_decode_with_other_disks(Array& array, Channels& channels, const A
   const BitMask valid_members =
       (array.sessions.get_connected_members() & layout.get_all_members()) - array.validity.get_invalid_members(row.row);
   const std::vector<uint64_t> rows(1, row.row);
-  RowBlocks blocks;
+  RowBlocks blocks(layout.get_member_count());
   for (const uint32_t member : layout.get_all_members() - valid_members) {
     Block& block = blocks[layout.get_position(row.row, member)];
     std::vector<uint32_t> slots = array.validity.list_alternate_slots(member);

@@ -113,8 +113,9 @@ Task<> TableMerger::run() {
   const uint64_t pass_step_count = geometry_.get_step_count(layout_) + geometry_.get_section_step_count(layout_) - 1;
   uint64_t next_region = log_.get_record().next_region;
   uint64_t discard_count = 0;
-  // Until a pass has ended that began after those discards, and after the last header mask.
+  // Until a pass has ended that began after those discards, and after the last header mask or the replica extents.
   uint64_t remaining_step_count = log_.has_earlier_headers() ? pass_step_count : 0;
+  bool had_replica_extents = !geometry_.replica_extents.empty();
   TaskGroup commit;
   while (!scope.is_stopped() && !is_closed_) {
     const TimePoint poll_time =
@@ -122,6 +123,10 @@ Task<> TableMerger::run() {
     if (!co_await scope.wait_until(array_.checksum_queue.changed, has_work, poll_time) || is_closed_) continue;
     if (const uint64_t count = table_.get_discard_count(); std::exchange(discard_count, count) != count)
       remaining_step_count = pass_step_count;
+    if (!had_replica_extents && !table_.get_geometry().replica_extents.empty()) {
+      had_replica_extents = true;
+      if (log_.has_earlier_headers()) remaining_step_count = pass_step_count;
+    }
     auto step = std::make_unique<Step>(next_region, get_step_end(next_region));
     step->max_location_count = compute_max_location_count(*step);
     next_region = step->end_region % geometry_.get_region_count(layout_);

@@ -1,6 +1,9 @@
 #include "engine/checksum_store/table_writes.h"
 
 #include <algorithm>
+#include <cstring>
+
+#include "engine/checksum/replicated_row.h"
 
 namespace ecvol {
 namespace {
@@ -9,19 +12,13 @@ constexpr Duration kFencePollInterval = 2ms;
 
 RowUpdate complete_table_row(const Context& context, uint64_t row, WriteVersion write_version,
                              std::span<const HeaderMask> masks, std::span<Block> data_blocks) {
-  const Layout& layout = context.layout;
-  ECVOL_CHECK(data_blocks.size() == layout.data_count);
+  RowBlocks blocks =
+      encode_versioned_row(context.layout, context.code, row, write_version, masks,
+                           {std::move_iterator(data_blocks.begin()), std::move_iterator(data_blocks.end())});
   RowUpdate update{.row = row};
-  update.blocks.reserve(layout.get_member_count());
-  CodewordBuffers buffers;
-  for (const uint32_t position : layout.get_all_members()) {
-    const bool is_data = position < layout.data_count;
-    if (is_data) write_block_header({row, position}, write_version, masks, data_blocks[position].data());
-    update.blocks.push_back({position, is_data ? std::move(data_blocks[position]) : Block::allocate()});
-    buffers[position] = update.blocks.back().block.data();
-  }
-  context.code.compute_positions(kBlockSize, layout.get_data_positions(), buffers, layout.get_parity_positions(),
-                                 buffers);
+  update.blocks.reserve(blocks.size());
+  for (const uint32_t position : context.layout.get_all_members())
+    update.blocks.push_back({position, std::move(blocks[position])});
   return update;
 }
 
@@ -34,6 +31,20 @@ RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion wr
     payload = payload.subspan(part.size());
     block = Block::allocate();
     std::fill(std::ranges::copy(part, block.data() + kChecksumHeaderSize).out, block.data() + kBlockSize, 0);
+  }
+  return complete_table_row(context, row, write_version, masks, blocks);
+}
+
+RowUpdate encode_replicated_row(const Context& context, uint64_t row, WriteVersion write_version,
+                                std::span<const HeaderMask> masks, std::span<const LogRecord> records) {
+  ECVOL_CHECK(records.size() <= kReplicaRecordCount, records.size());
+  std::array<LogRecord, kLogBlockRecordCount> payload;
+  std::ranges::copy(records, payload.begin());
+  payload.back() = LogRecord::make_replica_mark();
+  std::vector<Block> blocks(context.layout.data_count);
+  for (Block& block : blocks) {
+    block = Block::allocate();
+    std::memcpy(block.data() + kChecksumHeaderSize, payload.data(), kBlockSize - kChecksumHeaderSize);
   }
   return complete_table_row(context, row, write_version, masks, blocks);
 }

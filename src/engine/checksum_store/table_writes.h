@@ -15,6 +15,9 @@ RowUpdate complete_table_row(const Context& context, uint64_t row, WriteVersion 
 // `payload` is divided among the row's data blocks, `block_payload_size` bytes for each, and padded with zeros.
 RowUpdate encode_table_row(const Context& context, uint64_t row, WriteVersion write_version,
                            std::span<const HeaderMask> masks, Bytes payload, size_t block_payload_size);
+// Every data block gets `records`, of which there are at most kReplicaRecordCount.
+RowUpdate encode_replicated_row(const Context& context, uint64_t row, WriteVersion write_version,
+                                std::span<const HeaderMask> masks, std::span<const LogRecord> records);
 RowUpdate make_zero_row(const Layout& layout, uint64_t row);
 
 // Belongs to one executor. Its rows are in the overlay until it is destroyed.

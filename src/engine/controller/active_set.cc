@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/catalog/catalog_recheck.h"
+#include "engine/controller/dropped_writes.h"
 
 namespace ecvol {
 namespace {
@@ -137,6 +138,9 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   // Until then the previous controller may answer reads, so nothing may change (M4).
   if (takeover.old_lease_end_time > get_time())
     co_await context_.scope.sleep_for(takeover.old_lease_end_time - get_time());
+  std::vector<std::vector<uint8_t>> dropped_descriptors;
+  for (RecoveredJournal& journal : *journals)
+    std::ranges::move(journal.dropped_descriptors, std::back_inserter(dropped_descriptors));
   checksum_store_.open_table();
   ECVOL_CO_RETURN_IF_ERROR(co_await start_lanes(*std::move(journals)));
   checksum_store_.start(takeover.newest.checkpoint.is_stopped, walker_.make_alternate_reader());
@@ -151,7 +155,8 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
     if (lane.has_half_written_rows()) co_await run_on(lane.get_executor(), lane.repair_half_written_rows());
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
-  if (!array_.checksums.exists() && context_.options.added_checksum_table) tasks.spawn(add_checksum_table());
+  report_dropped_writes(context_, *catalog_, dropped_descriptors);
+  if (context_.options.added_checksum_table) tasks.spawn(add_checksum_extents());
   is_serving_ = true;
   status_handler_();
   co_return Status{};
@@ -244,7 +249,7 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   for (Lane& lane : lanes_) starts.spawn(call_on(lane.get_executor(), [&lane] { lane.start(); }));
   co_await starts.join();
   catalog_ = std::make_unique<Catalog>(array_, space_, lanes_.front(), std::move(volume_lanes), set_uuid_);
-  catalog_->set_system_extents(membership_.get_checksum_record().geometry.extents);
+  catalog_->set_system_extents(membership_.get_checksum_record().geometry.list_all_extents());
   co_return Status{};
 }
 
@@ -276,18 +281,33 @@ Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
   co_return status;
 }
 
-// A set of format version 1 gets its table as soon as it has the space.
-Task<> ActiveSet::add_checksum_table() {
+// As soon as it has the space, a set of format version 1 gets its table, and one before version 5 its replica extents.
+Task<> ActiveSet::add_checksum_extents() {
   const Layout& layout = context_.layout;
-  ChecksumGeometry geometry = compute_checksum_geometry(layout, *context_.options.added_checksum_table);
-  const uint64_t extent_count = geometry.get_required_extent_count(layout);
+  const ChecksumTableOptions& options = context_.options.added_checksum_table.value();
+  if (!array_.checksums.exists()) {
+    ChecksumGeometry geometry = compute_checksum_geometry(layout, options);
+    geometry.extents = co_await wait_for_system_extents(geometry.get_required_extent_count(layout),
+                                                        kMaxChecksumRunCount, "blocks have no checksums yet");
+    if (!geometry.exists() || !(co_await checksum_store_.create_table(std::move(geometry))).ok()) co_return;
+    sessions_.changed.notify_all();
+  }
+  const ChecksumGeometry& geometry = array_.checksums.get_geometry();
+  if (!options.has_replica_extents || !geometry.replica_extents.empty()) co_return;
+  std::vector<ExtentRun> runs = co_await wait_for_system_extents(geometry.get_required_replica_extent_count(layout),
+                                                                 kMaxChecksumRunCount - geometry.extents.size(),
+                                                                 "the checksum log has no replicas yet");
+  if (!runs.empty()) co_await checksum_store_.add_replica_extents(std::move(runs));
+}
+
+Task<std::vector<ExtentRun>> ActiveSet::wait_for_system_extents(uint64_t extent_count, size_t max_run_count,
+                                                                std::string_view consequence) {
+  const Layout& layout = context_.layout;
   do {
-    Result<std::vector<ExtentRun>> runs = catalog_->take_system_extents(extent_count, kMaxChecksumRunCount);
+    Result<std::vector<ExtentRun>> runs = catalog_->take_system_extents(extent_count, max_run_count);
     if (runs.ok()) {
       missing_table_bytes_ = 0;
-      geometry.extents = *std::move(runs);
-      if ((co_await checksum_store_.create_table(std::move(geometry))).ok()) sessions_.changed.notify_all();
-      co_return;
+      co_return *std::move(runs);
     }
     const auto& totals = catalog_->get_totals();
     if (totals.freeing_bytes != 0 &&
@@ -298,10 +318,11 @@ Task<> ActiveSet::add_checksum_table() {
     // Free extents that are too scattered count as one missing extent.
     const uint64_t free_count = std::min(totals.free_bytes / layout.get_extent_size(), extent_count - 1);
     if (missing_table_bytes_.exchange((extent_count - free_count) * layout.get_extent_size()) == 0) {
-      context_.emit_event(EventSeverity::kWarning, "checksums_need_space", "blocks have no checksums yet: {}",
+      context_.emit_event(EventSeverity::kWarning, "checksums_need_space", "{}: {}", consequence,
                           get_message(runs.status()));
     }
   } while (co_await context_.scope.sleep_for(context_.options.absence_timeout));
+  co_return {};
 }
 
 void ActiveSet::set_recovery_problem(std::string problem) {

@@ -68,7 +68,10 @@ class ActiveSet {
   Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
   Task<Status> load_checksums();
   Task<Status> load_catalog(bool has_slow_members);
-  Task<> add_checksum_table();
+  Task<> add_checksum_extents();
+  // Returns none if the scope stops. `consequence` describes their lack in an event.
+  Task<std::vector<ExtentRun>> wait_for_system_extents(uint64_t extent_count, size_t max_run_count,
+                                                       std::string_view consequence);
   Task<> abort_blocked_drain();
   void set_recovery_problem(std::string problem);
   bool has_unapplied_loss() const;

@@ -21,8 +21,7 @@ Task<Status> StoredChecksums::load_log(ChecksumRecord record) {
   table_.create(record);
   bool is_complete = true;
   for (uint64_t sequence = record.log_head; sequence-- > record.log_tail;) {
-    const Result<std::vector<Block>> blocks =
-        co_await read_table_row(record.geometry.get_array_row(layout_, sequence % record.geometry.log_row_count));
+    const Result<std::vector<Block>> blocks = co_await read_table_row(record.geometry.get_log_row(layout_, sequence));
     if (!blocks.ok()) co_return blocks.status();
     is_complete &= !blocks->empty();
     std::vector<LogRecord> records;
@@ -45,7 +44,7 @@ Task<Result<std::vector<Block>>> StoredChecksums::read_table_row(uint64_t row) {
   RowEvidence evidence{.row = row, .blocks = *stored, .available = layout_.get_all_members()};
   const auto find_corrupt = [&] { return find_corrupt_blocks(layout_, checksums, evidence, evidence.available); };
   if (checksums.write_version.is_empty()) {
-    // A log row's term is not recorded, and a stale block has a lower one than the others.
+    // The checkpoint lacks this log row's term, and a stale block has a lower one than the others.
     for (const uint32_t position : layout_.get_data_positions() - find_corrupt())
       checksums.write_version = std::max(checksums.write_version, read_write_version(evidence.blocks[position]));
     table_.set_log_write_version(checksums.write_version.serial, checksums.write_version);

@@ -9,29 +9,67 @@ namespace {
 constexpr uint64_t kMaxLogSize = kGiB;
 constexpr uint32_t kMinLogRowCount = 32;
 
-}  // namespace
-
-uint64_t ChecksumGeometry::count_extents() const {
+uint64_t count_run_extents(std::span<const ExtentRun> runs) {
   uint64_t count = 0;
-  for (const ExtentRun& run : extents) count += run.count;
+  for (const ExtentRun& run : runs) count += run.count;
   return count;
 }
 
+// Whether the runs are in ascending order, and within the extents of the volumes.
+bool are_runs_valid(const Layout& layout, std::span<const ExtentRun> runs) {
+  uint64_t next_extent = layout.get_first_volume_extent();
+  for (const ExtentRun& run : runs) {
+    if (run.first < next_extent || run.count == 0) return false;
+    next_extent = uint64_t{run.first} + run.count;
+  }
+  return next_extent <= layout.extent_count;
+}
+
+bool are_replicas_valid(const Layout& layout, const ChecksumGeometry& geometry) {
+  std::vector<ExtentRun> runs = geometry.list_all_extents();
+  std::ranges::sort(runs, {}, &ExtentRun::first);
+  return geometry.replica_extents.empty() ||
+         (runs.size() <= kMaxChecksumRunCount && are_runs_valid(layout, geometry.replica_extents) &&
+          are_runs_valid(layout, runs) &&
+          count_run_extents(geometry.replica_extents) == geometry.get_required_replica_extent_count(layout));
+}
+
+}  // namespace
+
+uint64_t ChecksumGeometry::count_extents() const {
+  return count_run_extents(extents);
+}
+
+std::vector<ExtentRun> ChecksumGeometry::list_all_extents() const {
+  std::vector<ExtentRun> runs = extents;
+  runs.insert(runs.end(), replica_extents.begin(), replica_extents.end());
+  return runs;
+}
+
+uint64_t ChecksumGeometry::get_remaining_capacity(const Layout& layout) const {
+  return layout.get_capacity() - count_run_extents(list_all_extents()) * layout.get_extent_size();
+}
+
 uint64_t ChecksumGeometry::get_array_row(const Layout& layout, uint64_t table_row) const {
-  auto run = extents.begin();
-  for (; table_row >= run->count * layout.get_extent_row_count(); ++run)
-    table_row -= run->count * layout.get_extent_row_count();
-  return run->first * layout.get_extent_row_count() + table_row;
+  for (const std::vector<ExtentRun>* runs : {&extents, &replica_extents}) {
+    for (const ExtentRun& run : *runs) {
+      const uint64_t row_count = run.count * layout.get_extent_row_count();
+      if (table_row < row_count) return run.first * layout.get_extent_row_count() + table_row;
+      table_row -= row_count;
+    }
+  }
+  ECVOL_CHECK(false, table_row);
 }
 
 std::optional<uint64_t> ChecksumGeometry::find_table_row(const Layout& layout, uint64_t array_row) const {
   uint64_t earlier_count = 0;
-  for (const ExtentRun& run : extents) {
-    const uint64_t first_row = run.first * layout.get_extent_row_count();
-    const uint64_t row_count = run.count * layout.get_extent_row_count();
-    if (array_row < first_row) break;
-    if (array_row - first_row < row_count) return earlier_count + array_row - first_row;
-    earlier_count += row_count;
+  for (const std::vector<ExtentRun>* runs : {&extents, &replica_extents}) {
+    for (const ExtentRun& run : *runs) {
+      const uint64_t offset = array_row - run.first * layout.get_extent_row_count();
+      const uint64_t row_count = run.count * layout.get_extent_row_count();
+      if (offset < row_count) return earlier_count + offset;
+      earlier_count += row_count;
+    }
   }
   return std::nullopt;
 }
@@ -54,18 +92,13 @@ void ChecksumRecord::set_header_mask(uint32_t term, uint32_t mask) {
 
 bool ChecksumRecord::is_valid(const Layout& layout) const {
   if (!geometry.exists()) return true;
-  uint64_t next_extent = layout.get_first_volume_extent();
-  for (const ExtentRun& run : geometry.extents) {
-    if (run.first < next_extent || run.count == 0) return false;
-    next_extent = uint64_t{run.first} + run.count;
-  }
   uint64_t next_row = uncovered_rows.end;
   for (const RowRange rows : later_uncovered_rows) {
     if (uncovered_rows.get_count() == 0 || rows.begin < next_row || rows.end <= rows.begin) return false;
     next_row = rows.end;
   }
   const auto is_in_range = [](uint64_t value, uint64_t maximum) { return value >= 1 && value <= maximum; };
-  return next_extent <= layout.extent_count && geometry.extents.size() <= kMaxChecksumRunCount &&
+  return are_runs_valid(layout, geometry.extents) && geometry.extents.size() <= kMaxChecksumRunCount &&
          is_in_range(geometry.block_row_count, kMaxTableBlockEntryCount / layout.data_count) &&
          is_in_range(geometry.region_row_count, 256) && is_in_range(geometry.step_region_count, kLogBlockRecordCount) &&
          geometry.log_row_count >= kMinLogRowCount && geometry.get_step_log_row_count(layout) != 0 &&
@@ -77,7 +110,20 @@ bool ChecksumRecord::is_valid(const Layout& layout) const {
          next_row <= layout.get_row_count() &&
          std::max(unconverted_row_count, uncomputed_row_count) <= layout.get_row_count() &&
          header_masks.size() <= kMaxHeaderMaskCount &&
-         std::ranges::is_sorted(header_masks, {}, &HeaderMask::first_term);
+         std::ranges::is_sorted(header_masks, {}, &HeaderMask::first_term) && are_replicas_valid(layout, geometry) &&
+         log_terms.size() <= kMaxLogTermCount && std::ranges::is_sorted(log_terms, {}, &LogTerm::first_sequence);
+}
+
+void ChecksumRecord::append_log_row(uint32_t term) {
+  if (log_terms.empty() || log_terms.back().term != term) log_terms.push_back({log_head, term});
+  while (log_terms.size() > kMaxLogTermCount || (log_terms.size() > 1 && log_terms[1].first_sequence <= log_tail))
+    log_terms.erase(log_terms.begin());
+  ++log_head;
+}
+
+uint32_t ChecksumRecord::find_log_term(uint64_t sequence) const {
+  const auto later = std::ranges::upper_bound(log_terms, sequence, {}, &LogTerm::first_sequence);
+  return later == log_terms.begin() ? 0 : std::prev(later)->term;
 }
 
 uint64_t ChecksumRecord::count_uncovered_rows() const {
@@ -121,7 +167,8 @@ ChecksumGeometry compute_checksum_geometry(const Layout& layout, const ChecksumT
       divide_rounding_up(layout.get_row_count(), uint64_t{geometry.block_row_count} * layout.data_count);
   geometry.region_row_count = std::min<uint64_t>(options.region_row_count, table_row_count);
   // The log is as large as the table. A small set gets more, because the log's window bounds the write rate.
-  const uint64_t preferred_row_count = std::max(table_row_count, std::min<uint64_t>(layout.get_row_count() / 64, 512));
+  const uint64_t small_set_row_count = layout.get_row_count() / (options.has_replica_extents ? 256 : 64);
+  const uint64_t preferred_row_count = std::max(table_row_count, std::min<uint64_t>(small_set_row_count, 512));
   geometry.log_row_count =
       std::max<uint64_t>({std::min(preferred_row_count, kMaxLogSize / kBlockSize / layout.data_count),
                           4 * geometry.get_step_count(layout), kMinLogRowCount});
@@ -132,15 +179,19 @@ Result<ChecksumGeometry> place_checksum_table(const Layout& layout, const Format
   if (!options.checksum_table) return ChecksumGeometry{};
   ChecksumGeometry geometry = compute_checksum_geometry(layout, *options.checksum_table);
   const auto count = static_cast<uint32_t>(geometry.get_required_extent_count(layout));
-  if (layout.get_first_volume_extent() + count >= layout.extent_count) {
+  const auto replica_count = static_cast<uint32_t>(
+      options.checksum_table->has_replica_extents ? geometry.get_required_replica_extent_count(layout) : 0);
+  if (layout.get_first_volume_extent() + count + replica_count >= layout.extent_count) {
     Layout smallest = layout;
-    smallest.extent_count = layout.get_first_volume_extent() + count + 1;
+    smallest.extent_count = layout.get_first_volume_extent() + count + replica_count + 1;
     return make_error(ErrorCode::kInvalidArgument, "the disk is too small: a {}+{} set needs at least {} bytes",
                       layout.data_count, layout.parity_count, smallest.get_required_disk_size());
   }
-  const uint64_t first =
-      options.is_checksum_table_last ? layout.extent_count - count : layout.get_first_volume_extent();
-  geometry.extents = {{static_cast<uint32_t>(first), count}};
+  const auto first = static_cast<uint32_t>(options.is_checksum_table_last ? layout.extent_count - count
+                                                                          : layout.get_first_volume_extent());
+  geometry.extents = {{first, count}};
+  const uint32_t replica_end = options.is_checksum_table_last ? first : layout.extent_count;
+  if (replica_count != 0) geometry.replica_extents = {{replica_end - replica_count, replica_count}};
   return geometry;
 }
 

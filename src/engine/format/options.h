@@ -14,7 +14,10 @@ struct ChecksumTableOptions {
   uint32_t block_row_count = UINT32_MAX;  // Lowered to what fits a table block.
   uint32_t region_row_count = 16;
   uint32_t step_region_count = 128;
+  bool has_replica_extents = false;  // Without them, the set is like a full one of format version 4.
 };
+
+inline constexpr ChecksumTableOptions kDefaultChecksumTable{.has_replica_extents = true};
 
 // Fixed when the set is created. Zero selects a value from the disk size.
 struct FormatOptions {
@@ -30,8 +33,8 @@ struct FormatOptions {
   uint64_t state_log_size = 0;
   uint64_t max_request_size = 32 * kMiB;
   uint32_t max_volume_count = 4096;
-  std::optional<ChecksumTableOptions> checksum_table = ChecksumTableOptions{};  // Without one, the first start adds it.
-  bool is_checksum_table_last = false;                                          // As in the sets of release 2.0.0.
+  std::optional<ChecksumTableOptions> checksum_table = kDefaultChecksumTable;  // Without one, the first start adds it.
+  bool is_checksum_table_last = false;                                         // As in the sets of release 2.0.0.
 };
 
 // May be changed while the controller runs.
@@ -59,8 +62,8 @@ struct EngineOptions {
   uint64_t checksum_cache_size = kGiB;        // The daemon derives its default from the memory limit.
   // Without it, the checksum cache takes only blocks that are needed repeatedly.
   PoolReserve* checksum_cache_reserve = nullptr;
-  // For a set without a table. Tests remove it to make sets like those of format version 1.
-  std::optional<ChecksumTableOptions> added_checksum_table = ChecksumTableOptions{};
+  // For a set without a table or without replica extents. Tests remove it to make sets like those of format version 1.
+  std::optional<ChecksumTableOptions> added_checksum_table = kDefaultChecksumTable;
   // Tests clear it, so that every row of the checksum log is as easy to lose as a full one.
   bool replicates_log_rows = true;
   // Tests clear it, so that only its blocks decide a prepared trim, as they do if their checksum entries are lost.

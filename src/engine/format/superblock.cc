@@ -101,6 +101,7 @@ void remove_optional_fields(Superblock& superblock) {
   Lineage& lineage = superblock.checkpoint.lineage;
   if (!lineage.terms.empty()) lineage.terms = {lineage.terms.back()};
   lineage.former_locations.clear();
+  superblock.checkpoint.checksums.log_terms.clear();
 }
 
 std::vector<uint8_t> encode_body(const Superblock& superblock) {

@@ -153,6 +153,22 @@ RecoveredJournal FoundRecords::take_records(const Prefix& prefix, std::vector<Li
   return recovered;
 }
 
+std::vector<std::vector<uint8_t>> FoundRecords::list_dropped_descriptors(const Prefix& prefix,
+                                                                         BitMask hiding_members) const {
+  const auto& records = records_[prefix.journal];
+  const uint64_t term = states_[prefix.journal].term;
+  auto next = records.find({term, prefix.get_end()});
+  if (next == records.end()) return {};
+  const Group& group = *next->second.group;
+  BitMask members = hiding_members;
+  for (const Location& location : group.locations) members.insert(location.member);
+  if (members.get_count() < group.header.width + context_.layout.parity_count) return {};
+  std::vector<std::vector<uint8_t>> descriptors;
+  for (; next != records.end() && next->first.first == term; ++next)
+    descriptors.push_back(next->second.header->descriptor);
+  return descriptors;
+}
+
 // The only fragment with its index of a committed record was durable, and so was its chain before it.
 std::vector<uint64_t> FoundRecords::count_corruptions(const std::vector<Prefix>& prefixes) const {
   std::map<std::pair<uint32_t, uint32_t>, uint32_t> segment_counts;

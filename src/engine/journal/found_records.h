@@ -16,6 +16,8 @@ struct RecoveredJournal {
   // The records that the operator has given up, in ascending order (J16). They are empty. The last one may be at
   // state.complete_sequence, and then stands for any number of records.
   std::vector<uint64_t> lost_sequences{};
+  // Of the records from state.complete_sequence on, if damage instead of the crash may have made the first undecodable.
+  std::vector<std::vector<uint8_t>> dropped_descriptors{};
 };
 
 // add_fragment() is thread-safe. The other methods follow the last call of it.
@@ -48,6 +50,9 @@ class FoundRecords {
   static bool drop_dependent_intents(Prefix& intents, uint64_t data_end);
   // Decodes the records, and adds their segments to `live_segments`, which is indexed by member.
   RecoveredJournal take_records(const Prefix& prefix, std::vector<LiveSegments>& live_segments);
+  // The descriptors of the records that follow `prefix`, if the first may have had enough fragments for its commit.
+  // `hiding_members` may have one that the scan has not found.
+  std::vector<std::vector<uint8_t>> list_dropped_descriptors(const Prefix& prefix, BitMask hiding_members) const;
   // By member: the corrupt headers and payloads that no crash explains. Requires a scan of every disk that was sent
   // fragments, and the prefixes of all journals.
   std::vector<uint64_t> count_corruptions(const std::vector<Prefix>& prefixes) const;

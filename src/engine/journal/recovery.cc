@@ -50,6 +50,14 @@ bool JournalRecovery::Findings::may_hide_record(uint32_t member, uint32_t journa
   return has_unknown_disk;
 }
 
+BitMask JournalRecovery::Findings::find_hiding_members(const FoundRecords::Prefix& prefix) const {
+  BitMask members;
+  for (uint32_t member = 0; member < scans.size(); ++member) {
+    if (may_hide_record(member, prefix.journal, prefix.get_end())) members.insert(member);
+  }
+  return members;
+}
+
 Task<Result<std::unique_ptr<SegmentScan>>> JournalRecovery::scan_disk(uint32_t slot, BlockReader reader, Uuid disk_uuid,
                                                                       Findings& findings) {
   auto scan = std::make_unique<SegmentScan>(context_, space_.get_segment_map(), reader, disk_uuid, findings.states);
@@ -177,6 +185,10 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(Membe
   std::vector<LiveSegments> live_segments(layout.get_slot_count());
   for (const FoundRecords::Prefix& prefix : *prefixes) {
     journals.push_back(findings.records.take_records(prefix, live_segments));
+    if (prefix.journal % 2 == 0) {
+      journals.back().dropped_descriptors =
+          findings.records.list_dropped_descriptors(prefix, findings.find_hiding_members(prefix));
+    }
     co_await yield_execution();
   }
   if (std::ranges::all_of(journals, [](const RecoveredJournal& journal) { return journal.records.empty(); }))
@@ -190,15 +202,14 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(Membe
 Status JournalRecovery::check_prefix(const FoundRecords::Prefix& prefix, const Findings& findings) const {
   if (is_clean_stop_) return {};
   const Layout& layout = context_.layout;
-  std::vector<uint32_t> incomplete_members;
-  for (const uint32_t member : layout.get_all_members()) {
-    if (findings.may_hide_record(member, prefix.journal, prefix.get_end())) incomplete_members.push_back(member);
-  }
-  if (incomplete_members.size() > layout.parity_count) {
+  const BitMask incomplete_members = findings.find_hiding_members(prefix);
+  if (incomplete_members.get_count() > layout.parity_count) {
+    std::vector<uint32_t> indexes;
+    for (const uint32_t member : incomplete_members) indexes.push_back(member);
     return make_error(ErrorCode::kUnavailable,
                       "journal {} may have a committed record {}: members {} are unreachable, newly replaced or have "
                       "an unreadable block where its fragment would be, and the set tolerates {}",
-                      prefix.journal, prefix.get_end(), fmt::join(incomplete_members, ", "), layout.parity_count);
+                      prefix.journal, prefix.get_end(), fmt::join(indexes, ", "), layout.parity_count);
   }
   if (prefix.is_next_record_contradicted) {
     return make_error(ErrorCode::kUnavailable,

@@ -42,6 +42,8 @@ class JournalRecovery {
     void add_unlisted_disks(const Checkpoint& checkpoint, const Layout& layout);
     BitMask get_scanned_members() const;
     bool may_hide_record(uint32_t member, uint32_t journal, uint64_t sequence) const;
+    // The members that may hide a fragment of the record after `prefix`.
+    BitMask find_hiding_members(const FoundRecords::Prefix& prefix) const;
 
     const std::vector<JournalState> states;
     BitMask members_with_lost_fragments;

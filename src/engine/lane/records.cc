@@ -20,6 +20,21 @@ struct DataDescriptor {
   static void visit_fields(auto& self, auto& archive) { archive(self.kind, self.runs); }
 };
 
+std::optional<DataDescriptor> decode_data_descriptor(Bytes bytes, const Layout& layout) {
+  DataDescriptor descriptor;
+  if (!decode_value(bytes, descriptor) || descriptor.kind > RecordKind::kLastPart ||
+      descriptor.runs.size() > kMaxRecordRunCount) {
+    return std::nullopt;
+  }
+  uint64_t block_count = 0;
+  for (const DataDescriptor::Run& run : descriptor.runs) {
+    if (run.address > layout.get_block_count() || run.block_count > layout.get_block_count() - run.address)
+      return std::nullopt;
+    block_count += run.block_count;
+  }
+  return block_count <= get_max_record_write_count(layout) ? std::optional(std::move(descriptor)) : std::nullopt;
+}
+
 // In a row's parities: the payload has their witnesses, and not their blocks.
 constexpr uint32_t kWitnessBit = kMaxParityCount;
 // Also in a row's parities: the payload has its data blocks.
@@ -119,20 +134,23 @@ RecordContent encode_data_record(const DataRecord& record) {
   return content;
 }
 
-Result<DataRecord> decode_data_record(RecordContent content, const Layout& layout) {
-  DataDescriptor descriptor;
-  if (!decode_value(content.descriptor, descriptor) || descriptor.kind > RecordKind::kLastPart ||
-      descriptor.runs.size() > kMaxRecordRunCount) {
-    return make_malformed_error("a data record");
-  }
-  DataRecord record{.kind = descriptor.kind};
-  auto next_block = content.payload.begin();
+std::vector<uint64_t> list_record_addresses(Bytes descriptor_bytes, const Layout& layout) {
+  std::vector<uint64_t> addresses;
+  const DataDescriptor descriptor = decode_data_descriptor(descriptor_bytes, layout).value_or(DataDescriptor{});
   for (const DataDescriptor::Run& run : descriptor.runs) {
-    if (run.address > layout.get_block_count() || run.block_count > layout.get_block_count() - run.address ||
-        record.writes.size() + run.block_count > get_max_record_write_count(layout) ||
-        (!run.is_zero && run.block_count > content.payload.end() - next_block)) {
+    for (uint32_t index = 0; index < run.block_count; ++index) addresses.push_back(run.address + index);
+  }
+  return addresses;
+}
+
+Result<DataRecord> decode_data_record(RecordContent content, const Layout& layout) {
+  const std::optional<DataDescriptor> descriptor = decode_data_descriptor(content.descriptor, layout);
+  if (!descriptor) return make_malformed_error("a data record");
+  DataRecord record{.kind = descriptor->kind};
+  auto next_block = content.payload.begin();
+  for (const DataDescriptor::Run& run : descriptor->runs) {
+    if (!run.is_zero && run.block_count > content.payload.end() - next_block)
       return make_malformed_error("a data record");
-    }
     for (uint32_t index = 0; index < run.block_count; ++index) {
       record.writes.push_back({run.address + index, run.is_zero ? Block::get_zero_block() : *next_block++});
     }

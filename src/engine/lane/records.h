@@ -42,6 +42,8 @@ struct RecordSize {
 size_t measure_writes(std::span<const BlockWrite> writes, RecordSize limit, RecordSize& size);
 
 RecordContent encode_data_record(const DataRecord& record);
+// Those that a data record writes. Empty if its descriptor is malformed.
+std::vector<uint64_t> list_record_addresses(Bytes descriptor_bytes, const Layout& layout);
 Result<DataRecord> decode_data_record(RecordContent content, const Layout& layout);
 
 struct Intent {

@@ -108,7 +108,8 @@ void Window::accept_row(Row& row) {
   const BitMask parities = layout_.get_parity_positions();
   // A parity that differs may be all that a data block can be decoded from, until that block is written.
   const BitMask agreeing = (row.evidence.available - verdict.corrupt - verdict.differing) | row.confirmed_others;
-  row.writable = agreeing.get_count() >= layout_.data_count ? layout_.get_all_members() : verdict.known;
+  row.writable =
+      verdict.is_replicated || agreeing.get_count() >= layout_.data_count ? layout_.get_all_members() : verdict.known;
   if (!(row.evidence.suspect & row.evidence.available).is_empty()) result_.restored_rows.push_back(row.row);
   // A member's alternate may have got the same wrong block from a destage.
   for (const uint32_t position : verdict.differing - row.evidence.suspect)

@@ -107,7 +107,7 @@ void Window::handle_table_row(Row& row) {
   ChecksumTable& table = array_.checksums;
   const bool is_undecodable = !row.verdict.value().placeholders.is_empty();
   const ChecksumGeometry& geometry = table.get_geometry();
-  const bool is_log_row = geometry.find_table_row(layout_, row.row).value() < geometry.log_row_count;
+  const bool is_log_row = geometry.is_log_table_row(layout_, geometry.find_table_row(layout_, row.row).value());
   const bool may_return = !row.unreadable.is_empty() && !job_.is_discard;
   if (row.checksums.value().check == RowCheck::kWriteVersion) {
     // A region's entries may be all that can confirm their blocks (K7). Those of the log are in memory.
@@ -120,10 +120,16 @@ void Window::handle_table_row(Row& row) {
     if (row.stays_dirty) return;
     (is_undecodable ? array_.context.counters.undecodable_rows : array_.context.counters.corrupt_rows).add();
     table.discard_table_row(row.row);
-    array_.context.emit_event(
-        EventSeverity::kCritical, "checksums_lost",
-        "the row at offset {} of the checksum table cannot be decoded; its checksums are recomputed",
-        layout_.get_row_offset(row.row));
+    if (is_log_row && !geometry.replica_extents.empty()) {
+      array_.context.emit_event(EventSeverity::kWarning, "checksum_log_damaged",
+                                "the row at offset {} of the checksum log cannot be decoded; the log is written again",
+                                layout_.get_row_offset(row.row));
+    } else {
+      array_.context.emit_event(
+          EventSeverity::kCritical, "checksums_lost",
+          "the row at offset {} of the checksum table cannot be decoded; its checksums are recomputed",
+          layout_.get_row_offset(row.row));
+    }
   } else if (!is_undecodable) {
     table.record_damage();
   } else if (job_.is_repair && array_.validity.has_mark(job_.targets.front().slot, RowMark::kUnreadable, row.row) &&

@@ -121,6 +121,10 @@ Superblock make_largest_superblock(size_t address_length, size_t table_run_count
                .uncovered_rows = {row, row},
                .unconverted_row_count = row};
   checksums.geometry.extents.assign(table_run_count, {1'000'000, 1'000});
+  checksums.geometry.replica_extents = {checksums.geometry.extents.back()};
+  checksums.geometry.extents.pop_back();
+  checksums.geometry.first_replicated_sequence = kSequence;
+  checksums.log_terms.assign(kMaxLogTermCount, {kSequence, kTerm});
   checksums.pass_heads.assign(kMaxSectionCount, kSequence);
   checksums.later_uncovered_rows.assign(kMaxUncoveredRangeCount, {row, row});
   checksums.header_masks.assign(kMaxHeaderMaskCount, {kTerm, UINT32_MAX});
@@ -133,7 +137,7 @@ TEST_F(SuperblockTest, FitsItsSlotWithEveryListAtItsMaximum) {
 }
 
 TEST_F(SuperblockTest, LongAddressesCostTheDescriptionsBeforeAnyOtherField) {
-  superblock = make_largest_superblock(/*address_length=*/180, /*table_run_count=*/1);
+  superblock = make_largest_superblock(/*address_length=*/180, /*table_run_count=*/2);
   const AlignedBuffer slot = encode_superblock(superblock);
   Superblock stored;
   Decoder decoder(Bytes(slot.get_bytes()).subspan(24));

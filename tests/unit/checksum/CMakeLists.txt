@@ -1,0 +1,1 @@
+ecvol_add_test(checksum ecvol_checksum)
