@@ -36,7 +36,8 @@ def test_tools_write_read_and_map_a_volume(cluster, agent, work_directory):
     content = os.urandom(40 * MIB)
     (work_directory / "input").write_bytes(content)
     run_program("nbdcopy", "--flush", work_directory / "input", uri)
-    run_program("qemu-io", "-f", "raw", "-c", "write -P 7 100 32M", "-c", "write -z 33M 1M", "-c", "discard 35M 1M", uri)
+    run_program("qemu-io", "-f", "raw", "-c", "write -P 7 100 32M", "-c", "write -z 33M 1M",
+                "-c", "discard 35M 1M", uri)
     expected = bytearray(content.ljust(64 * MIB, b"\0"))
     expected[100:100 + 32 * MIB] = b"\7" * 32 * MIB
     expected[33 * MIB:34 * MIB] = expected[35 * MIB:36 * MIB] = bytes(MIB)
@@ -239,7 +240,8 @@ def test_migrated_guest_cannot_add_the_disk_of_a_manual_attachment(cluster, agen
 
 
 def test_expect_takes_only_a_uuid(agent):
-    assert "not a UUID" in run_program(AGENT, "expect", "--directory", agent.directory, "../x", expected_status=2).stderr
+    result = run_program(AGENT, "expect", "--directory", agent.directory, "../x", expected_status=2)
+    assert "not a UUID" in result.stderr
 
 
 def test_socket_is_private_and_has_one_listener(cluster, agent, start_agent):

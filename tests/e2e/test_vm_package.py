@@ -1,4 +1,4 @@
-"""The agent's package under systemd, libvirt and AppArmor, on a VM host that is a guest. Run through scripts/test-vm."""
+"""The agent's package under systemd, libvirt and AppArmor, on an emulated VM host. Run through scripts/test-vm."""
 
 import os
 from pathlib import Path

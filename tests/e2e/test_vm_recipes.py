@@ -176,6 +176,26 @@ def test_idle_guest_migrates_back_and_forth_across_a_restart(clusters, hosts):
     write_disks(hosts[0], 2)
 
 
+def test_guest_with_a_manual_attachment_migrates_to_the_agent(clusters, hosts, work_directory):
+    """The upgrade gives such an attachment to each guest of 4.0.0, whose disk is in QEMU's arguments."""
+    cluster = clusters[0]
+    cluster.create_volume("old", "8MiB")
+    cluster.run_admin("volume", "attach", "old", "--label", "vm1", "--address", "127.0.0.1")
+    for name, options in (("direct.xml", ["--label", "vm1"]), ("agent.xml", [])):
+        block_device = json.dumps(run_json(cluster, "volume", "show", "old", *options)["qemu_blockdev"])
+        words = ["-blockdev", block_device, "-device", "virtio-blk-pci,drive=disk0,id=virtio-disk0,addr=0x10"]
+        (work_directory / name).write_text((work_directory / "vm1.xml").read_text().replace(
+            "</domain>", "<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>"
+            + "".join(f"<arg value='{word}'/>" for word in words) + "</commandline></domain>"))
+    hosts[0].run_commands("virsh destroy vm1 && virsh define direct.xml && virsh start vm1")
+    assert send_request(hosts[0], "vda", "write -P 1 0 1M")
+    hosts[0].run_commands(MIGRATE.replace("--live", "--live --xml agent.xml"))
+    assert send_request(hosts[1], "vda", "write -P 2 1M 1M")
+    cluster.run_admin("volume", "detach", "old", "--attachment", "vm1")
+    assert send_request(hosts[1], "vda", "read -P 1 0 1M") and send_request(hosts[1], "vda", "read -P 2 1M 1M")
+    assert [entry["host"] for entry in run_json(cluster, "volume", "show", "old")["attachments"]] == ["host2"]
+
+
 def test_backup_holds_every_disk(host):
     write_disks(host, 1)
     host.run_commands(SECTIONS["Back up a running guest"].replace("monday vda", "monday 'vda vdb vdc'"))

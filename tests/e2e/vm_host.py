@@ -48,7 +48,8 @@ class VmHost:
         self.directory, self.home = directory, directory.with_suffix(".home")
         self.agents = []
         for name, cluster in zip(("default", "other"), clusters):
-            self.agents.append(Agent(directory, ["--socket-mode=0666", *format_controller_arguments(cluster)], name=name))
+            arguments = ["--socket-mode=0666", *format_controller_arguments(cluster)]
+            self.agents.append(Agent(directory, arguments, name=name))
             stack.callback(self.agents[-1].kill_processes)
         directory.chmod(0o777)
         for name in ("libvirt", "etc/hooks/qemu.d", "bin"):
@@ -111,7 +112,7 @@ def run_vm_hosts(directory: Path, clusters: list[Cluster], devices: str = "") ->
     with ExitStack() as stack:
         hosts = [VmHost(directory / name, clusters, stack) for name in ("host1", "host2")]
         for host, other_host in zip(hosts, reversed(hosts)):
-            host.variables |= {"OTHER_HOST": other_host.uri, "OTHER_HOST_ADDRESS": 
-                               str(urlsplit(clusters[0].uri).hostname)}
+            host.variables |= {"OTHER_HOST": other_host.uri,
+                               "OTHER_HOST_ADDRESS": str(urlsplit(clusters[0].uri).hostname)}
         yield hosts
     check_logs(directory.glob("host?/*.log"))
