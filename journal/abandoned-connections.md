@@ -1,5 +1,7 @@
 # Writes of abandoned connections
 
+C1 and C2 remain. Release 5.0.0 replaced the rules for proxies and labels by [attachments](attachments.md).
+
 [one-connection-and-live-writers.md](one-connection-and-live-writers.md) has since replaced the rule for declared proxies,
 and [bugs/late-write-behind-a-proxy.md](bugs/late-write-behind-a-proxy.md) that for overlapping writes.
 

@@ -1,5 +1,7 @@
 # One connection for each client, and a writer that keeps its volume
 
+Release 5.0.0 replaced these rules by [attachments](attachments.md).
+
 This replaces parts of [abandoned-connections.md](abandoned-connections.md) and [single-writer.md](single-writer.md).
 
 ## Problem

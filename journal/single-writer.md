@@ -1,5 +1,7 @@
 # One writer, and one volume for each export name
 
+Release 5.0.0 replaced this rule by [attachments](attachments.md).
+
 [one-connection-and-live-writers.md](one-connection-and-live-writers.md) has since changed who may take a volume, and when the record of a name ends.
 Later changes are in `bugs/`, beginning with [only-guest-is-fenced.md](bugs/only-guest-is-fenced.md).
 

@@ -1,5 +1,7 @@
 # An unfinished migration lifted the fence of a replaced guest
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** Names have no fences. A cancelled destination's entry ends with its process (`test_guest_migrates_back_and_forth_after_cancelled_migrations`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** reading, and shown with QEMU and HAProxy by an independent tester (a model) of the clients.
 
 **Symptom.** A guest was replaced while it had no connection. A migration to its host began. During that migration, or after it was cancelled, the replaced guest overwrote its successor and fenced it.

@@ -1,5 +1,7 @@
 # A cancelled second start released a running guest's volume
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** A refused start has no entry, and the agent learns of every exit from a pidfd (`test_attachment_ends_with_the_last_connection`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) of the guests.
 
 **Symptom.** A guest was idle after a reload of HAProxy. It was started again on its host and stopped at once. The volume then had no writer, so another client overwrote it, and a successor did not fence the guest.

@@ -1,5 +1,7 @@
 # The first of two guests on one host overwrote the second
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** Each process has its own entry, a second start is refused, and a revoked entry is final (`AttachmentTraceTest.SecondStartIsRefused`, `test_evicted_guest_neither_writes_nor_migrates`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) of the clients.
 
 **Symptom.** A VM was started twice on one host. The outdated process overwrote acknowledged data if it had not written before, or after a reload of HAProxy.

@@ -1,5 +1,7 @@
 # A process that had ended caused the refusal of the only client
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** The agent learns of every exit from a pidfd, and a direct writer ends with its connection (`test_attachment_ends_with_the_last_connection`, `test_next_direct_client_writes_when_the_first_has_ended`). The upgrade drops all fences. The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) of the guests.
 
 **Symptom.** The only client got `EPERM` until `volume evict` or `volume readmit`. No data was lost.

@@ -1,5 +1,7 @@
 # An online grow releases the volume of a guest that has not written
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** The attachment belongs to the process, and not to a connection (`test_attachment_ends_with_the_last_connection`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) of the writer rule, with QEMU 7.2.
 
 **Symptom.** A guest had not written since its start, and lost its connection to a restart of the controller or a reload of HAProxy. The grow recipe ran, and a second such loss fell between `blockdev-add` and `blockdev-reopen`.

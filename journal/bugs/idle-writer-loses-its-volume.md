@@ -1,5 +1,7 @@
 # An idle writer without a start notification lost its volume
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** The attachment is stored at the open, and needs neither a write nor a connection. `volume delete` refuses such a volume too, which it did not after a restart (`test_idle_guest_keeps_its_volume_through_a_restart`). A direct client has no claim beyond its connection. The rest of this file describes the deleted rule and its tests.
+
 **Found by** the authors. An independent tester (a model) of the clients showed it for a guest that had started while its volume was shared, which ignores the notification.
 
 **Symptom.** After a restart of the controller or the proxy, a client with another label fenced an idle guest and overwrote its disk, unless the volume was protected. libvirt's `<disk>` element sends no notification.

@@ -1,5 +1,7 @@
 # A killed destination's late first write overwrote the running guest's block
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** A first write closes its connection if another client has written since the handshake, for every kind of client, and the agent repeats no write of a closed client (`test_held_write_of_an_ended_process_never_lands`, `AttachmentTraceTest.LateWriteOfAKilledDestination*`). A destination that has run can still revoke a source that has not written since the destination connected. That source's memory is outdated, so the revocation is right. The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) with QEMU and HAProxy.
 
 **Symptom.** A second process with a guest's label was cut off with its first writes in flight, and killed. The first went on writing. When the network returned, the dead process became the

@@ -1,5 +1,7 @@
 # A migrated guest's volume had no writer until its first write
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** The destination has its entry before its first request (`test_idle_destination_keeps_the_volume_after_its_source_has_ended`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** reading.
 
 **Symptom.** The source of a migration exited before the destination had written. A client with another label could then write to the running guest's disk.

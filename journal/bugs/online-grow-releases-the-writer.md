@@ -1,5 +1,7 @@
 # Growing a running guest's disk released its volume
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** The attachment belongs to the process, and not to a connection (`test_attachment_ends_with_the_last_connection`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) of the clients.
 
 **Symptom.** After the documented online grow, a protected volume had no writer, and `qemu-io` with another label overwrote the running guest's disk.

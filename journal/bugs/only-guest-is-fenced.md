@@ -1,5 +1,7 @@
 # The only running guest was fenced
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** Names have no fences (`test_guest_migrates_back_and_forth_after_cancelled_migrations`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) of the clients.
 
 **Symptom.** A guest got `EPERM` after a failback, after a restart of the controller and two migrations, and on its open connection after `volume readmit`.

@@ -1,5 +1,7 @@
 # An outdated QEMU passed for its successor on the same host
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** The agent identifies a process by its pid, start time and boot id, so two processes never share a name (`test_evicted_guest_neither_writes_nor_migrates`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** independent testers (models) of the clients, in [a duplicate start](duplicate-guest-overwrites-its-successor.md) and [a cancelled migration](cancelled-migration-lifts-a-fence.md).
 
 **Symptom.** Two processes of a guest had one name, and both had lost their connections. The outdated one reconnected and overwrote acknowledged data.

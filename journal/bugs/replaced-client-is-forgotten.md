@@ -1,5 +1,7 @@
 # A replaced client was forgotten
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** No list of candidates exists. A guest has its entry before its first request, and other clients cannot displace it (`test_idle_guest_keeps_its_volume_through_a_restart`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** the authors, who documented it as a limit.
 
 **Symptom.** A client that another one had replaced wrote again.

@@ -1,6 +1,6 @@
 # A guest that wrote during a power loss resumes long after the controller's return
 
-**Open** before Linux 6.15. It loses no data.
+**Closed in 5.0.0** by `ecvol-agent`, which has timeouts of its own and reconnects without waiting for TCP (`test_client_resumes_after_the_server_has_lost_power`). The sysctl file and the test below are deleted.
 
 **Found by** an independent tester (a model) of the clients and connectors.
 

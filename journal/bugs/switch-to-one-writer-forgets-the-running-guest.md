@@ -1,5 +1,7 @@
 # After a switch to one writer, the running guest's next process is refused
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** Killed guests leave no entries, and the switch is refused unless at most one is active (`test_switch_to_one_writer_needs_one_active_attachment_and_leaves_one_writer`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) of the writer rule, with QEMU 7.2.
 
 **Symptom.** A guest ran and wrote on a shared volume on which another guest had been killed. After `volume set --single-writer`, and before its next write, it got `EPERM` in three sequences:

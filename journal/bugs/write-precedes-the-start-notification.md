@@ -1,5 +1,7 @@
 # QEMU wrote before its start notification
 
+**Closed in 5.0.0 by [attachments](../attachments.md).** Start notifications are gone, and a process has its entry before its first request (`AttachmentTraceTest.RevokedEntryStaysUntilItsProcessIsDetached`). The rest of this file describes the deleted rule and its tests.
+
 **Found by** an independent tester (a model) of the guests.
 
 **Symptom.** After the documented backup of a qcow2 image, the guest stayed the writer at each proper exit. It then failed to start on a third host, without any fault.
