@@ -3,12 +3,12 @@
 import json
 import os
 import struct
-import shlex
 import subprocess
 
 import nbd
 import pytest
 
+from client_support import get_block_device
 from daemon_support import run_json
 from field_reader import FieldReader, encode_raw_record
 from format_reader import BACKUP_OFFSET, SLOT_SIZE, compute_crc
@@ -125,11 +125,11 @@ def test_block_that_is_corrupt_before_it_has_a_checksum_is_listed_and_resolved(c
     cluster.check_parity()
 
 
-def test_qemu_with_the_printed_settings_rides_out_an_upgrade(cluster):
+def test_qemu_with_the_printed_settings_rides_out_an_upgrade(cluster, agent):
     cluster.create_volume("db", "8MiB")
-    words = shlex.split(run_json(cluster, "volume", "show", "db")["qemu_arguments"].replace("\\\n", ""))
+    block_device = get_block_device(run_json(cluster, "volume", "show", "db", "--agent-socket", agent.socket))
     commands = ["write -P 1 0 1M", "sleep 500", "write -P 2 1M 1M", "read -P 1 0 1M", "read -P 2 1M 1M"]
-    with subprocess.Popen(["qemu-io", "--image-opts", words[1], *(f"--cmd={command}" for command in commands)]) as qemu:
+    with subprocess.Popen(["qemu-io", "--image-opts", block_device, *(f"--cmd={line}" for line in commands)]) as qemu:
         wait_until(lambda: run_json(cluster, "volume", "list")[0]["allocated_bytes"], "the first write")
         cluster.run_verb("stop", "controller0")
         cluster.run_verb("up")
