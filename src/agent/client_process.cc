@@ -57,7 +57,7 @@ Result<std::string> parse_guest_uuid(std::string_view text) {
   const auto is_match = [](char character, char expected) {
     return expected == '-' ? character == '-' : absl::ascii_isxdigit(character);
   };
-  const std::string uuid = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
+  std::string uuid = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
   if (std::ranges::equal(uuid, kPattern, is_match)) return uuid;
   return make_error(ErrorCode::kInvalidArgument, "'{:.64}' is not a UUID of the form {}", text, kPattern);
 }

@@ -32,7 +32,7 @@ class DiskGrower {
     ECVOL_RETURN_IF_ERROR(read_node_options(old_node->second));
     ECVOL_RETURN_IF_ERROR(replace_node(storage_name_, temporary_name_));
     ECVOL_RETURN_IF_ERROR(replace_node(temporary_name_, storage_name_));
-    const Result<uint64_t> size = choose_size();
+    Result<uint64_t> size = choose_size();
     ECVOL_RETURN_IF_ERROR(size.status());
     ECVOL_RETURN_IF_ERROR(
         run_virsh("blockresize", {"--path", options_.target, "--size", fmt::format("{}B", *size)}).status());

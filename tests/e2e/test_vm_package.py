@@ -60,9 +60,10 @@ def test_confined_guest_runs_through_an_upgrade_and_is_detached_after_a_reboot(c
     host.run_command(f'virsh define /dev/stdin <<<"{definition}"')
     host.run_command(f"dpkg --install /agent.deb && sed -i s/127.0.0.1/{NBD_PROXY_HOST}/ /etc/ecvol/agent.toml")
     host.run_command("systemctl enable --now ecvol-agent@default")
-    host.run_command("sed -i.saved /ecvol-agent/d /etc/apparmor.d/local/abstractions/libvirt-qemu")
-    assert "Permission denied" in host.run_command("! virsh start vm1")
-    host.run_command("mv /etc/apparmor.d/local/abstractions/libvirt-qemu{.saved,} && virsh start vm1")
+    host.run_command("virsh start vm1")
+    # Debian 12's kernel does not check connections to Unix sockets, so only the profile's text shows the rule.
+    host.run_command("apparmor_parser --preprocess /etc/apparmor.d/libvirt/libvirt-$(virsh domuuid vm1) | "
+                     "grep /run/ecvol-agent/")
     assert "(enforce)" in host.run_command("cat /proc/$(cat /run/libvirt/qemu/vm1.pid)/attr/current")
     write_value(1)
     entries = list_attachments()

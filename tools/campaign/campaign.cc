@@ -71,7 +71,7 @@ ClientMode get_client_mode(const CampaignOptions& options, uint64_t volume_index
 
 // Succeeds if the volume exists already.
 Status create_volume(const AdminClient& client, const std::string& name, uint64_t size, const ClientMode& mode) {
-  const Status status =
+  Status status =
       client
           .send_request("volume/create",
                         {{"name", name}, {"size_bytes", size}, {"single_writer", mode.is_single_writer}})
