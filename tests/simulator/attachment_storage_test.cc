@@ -14,6 +14,10 @@ std::string format_attachments(const AttachmentList& attachments) {
   return text;
 }
 
+void set_members_powered(TestSet& set, bool is_powered) {
+  for (const uint32_t index : {0, 1, 2}) is_powered ? set.get_disk(index).power_on() : set.get_disk(index).power_off();
+}
+
 class AttachmentCrashTest : public testing::TestWithParam<ListChange> {
  protected:
   // Returns the list before the change and after it.
@@ -46,27 +50,27 @@ INSTANTIATE_TEST_SUITE_P(EveryChange, AttachmentCrashTest,
                          testing::Values(ListChange::kAttach, ListChange::kMigrate, ListChange::kFirstWrite,
                                          ListChange::kEvict, ListChange::kDetach));
 
-// The controller crashes and the disks lose their caches after each disk operation in turn, and last after the reply.
+// The controller crashes and the disks lose power after each event in turn, and last after the reply.
 TEST_P(AttachmentCrashTest, ListIsOldOrNewAndNewOnceItHasHadAnEffect) {
   std::set<std::string> outcomes;
   bool is_acknowledged = false;
-  for (uint64_t operation_count = 0; !is_acknowledged; ++operation_count) {
+  for (uint64_t event_count = 0; !is_acknowledged; ++event_count) {
     uint64_t observed_count = 0;
     AttachmentSet set;
     const auto [old_list, new_list] = prepare_change(set);
     ServedConnection* const source = set.open_connection("process1").value_or(nullptr);
     ServedConnection* const destination = set.open_connection("process2").value_or(nullptr);
-    set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo&) { ++observed_count; });
     const std::function<bool()> has_succeeded = start_change(set, destination);
-    ASSERT_TRUE(
-        set.get_scheduler().run_until([&] { return observed_count >= operation_count || has_succeeded(); }, 5s));
+    ASSERT_TRUE(set.get_scheduler().run_until([&] { return observed_count++ >= event_count || has_succeeded(); }, 5s));
     is_acknowledged = has_succeeded();
     const bool has_closed_source = source != nullptr && source->is_closed();
-    set.crash_and_discard_caches();
+    set.crash_controller();
+    set_members_powered(set, false);
+    set_members_powered(set, true);
     set.fail_over();
     const std::string list = format_attachments(set.get_stored_attachments());
     const bool may_be_old = !is_acknowledged && !has_closed_source && set.read_stored_value() == 0;
-    EXPECT_THAT(list, testing::AnyOf(new_list, may_be_old ? old_list : new_list)) << operation_count;
+    EXPECT_THAT(list, testing::AnyOf(new_list, may_be_old ? old_list : new_list)) << event_count;
     outcomes.insert(list);
     // The client repeats its request.
     const std::function<bool()> has_repeated = start_change(set, set.open_connection("process2").value_or(nullptr));
@@ -74,10 +78,6 @@ TEST_P(AttachmentCrashTest, ListIsOldOrNewAndNewOnceItHasHadAnEffect) {
     EXPECT_EQ(format_attachments(set.get_stored_attachments()), new_list);
   }
   EXPECT_EQ(outcomes.size(), 2U);
-}
-
-void set_members_powered(TestSet& set, bool is_powered) {
-  for (const uint32_t index : {0, 1}) is_powered ? set.get_disk(index).power_on() : set.get_disk(index).power_off();
 }
 
 // The change has timed out when this returns, and its record commits afterwards.
