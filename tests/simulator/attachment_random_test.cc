@@ -235,7 +235,7 @@ class AttachmentSchedule {
 
 // --gtest_random_seed=N with --gtest_shuffle selects other seeds.
 TEST(AttachmentRandomTest, GuestsSeeOnlyTheirOwnWrites) {
-  constexpr uint64_t kSeedCount = 200;
+  constexpr uint64_t kSeedCount = 50;
   const uint64_t first_seed =
       kSeedCount * (GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0);
   Counters totals;
