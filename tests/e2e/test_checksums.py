@@ -1,5 +1,6 @@
 """Silent corruption and damage beyond the redundancy, on real processes."""
 
+import itertools
 import json
 import os
 import random
@@ -217,3 +218,30 @@ def test_documented_format_reads_the_merged_table_and_its_log(filled_set):
     assert reader.write_versions and reader.entries
     assert reader.list_wrong_entries(range(0, first_row + 600, 7)) == []
     assert reader.list_wrong_entries([first_row]) == []
+
+
+def find_colliding_blocks(reader, row):
+    """Returns two blocks with the same entry at position 0 of `row`, after about 2^16 attempts."""
+    def make_block(value):
+        return value.to_bytes(BLOCK_SIZE, "little")
+
+    values_by_entry: dict[int, int] = {}
+    for value in itertools.count(1):
+        first_value = values_by_entry.setdefault(reader.compute_entry(make_block(value), row, 0), value)
+        if first_value != value:
+            return make_block(first_value), make_block(value)
+
+
+def test_scrub_finds_a_corrupt_block_with_the_entry_of_the_written_one(filled_set):
+    written_block, corrupt_block = find_colliding_blocks(*filled_set.stop_and_read_checksums())
+    filled_set.cluster.run_verb("up")
+    filled_set.write(0, written_block)
+    filled_set.overwrite_disk(corrupt_block)
+    filled_set.cluster.run_admin("scrub", "start", "--wait", expected_status=1)
+    assert filled_set.cluster.get_status()["bad_block_count"] == 1
+    client = connect_client(filled_set.uri)
+    with pytest.raises(nbd.Error, match="EIO"):
+        client.pread(BLOCK_SIZE, 0)
+    client.shutdown()
+    filled_set.cluster.run_admin("bad-block", "resolve", "db", 0, "--use", "decoded")
+    filled_set.verify_content()
