@@ -47,7 +47,7 @@ ClusterOptions draw_options(uint64_t seed) {
   format.checksum_table = {.block_row_count = random.draw_choice<uint32_t>({4, 16, UINT32_MAX}),
                            .region_row_count = random.draw_choice<uint32_t>({2, 16}),
                            .step_region_count = random.draw_choice<uint32_t>({4, 128}),
-                           .has_replica_extents = options.seed % 4 == 1};
+                           .has_replica_extents = options.seed % 4 < 2};
   format.is_checksum_table_last = random.draw_one_in(2);
   engine.replicates_log_rows = options.seed % 2 == 0;
   engine.checksum_cache_size = random.draw_choice<uint64_t>({0, 16 * kKiB, kGiB});
