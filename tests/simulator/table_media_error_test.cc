@@ -100,6 +100,43 @@ TEST_F(TableMediaErrorTest, FirstReadOfABadBlockSucceedsWhenItsEntryReturns) {
   expect_no_loss();
 }
 
+class LastTableMediaErrorTest : public TableMediaErrorTest {
+ protected:
+  LastTableMediaErrorTest() : TableMediaErrorTest(make_options()) {}
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_uncached_options();
+    options.format.is_checksum_table_last = true;
+    options.engine.pacer.min_bytes_per_second = options.engine.pacer.max_bytes_per_second = 100'000;
+    return options;
+  }
+  void make_rows_unreadable(uint64_t row_count) {
+    for (uint64_t row = 0; row < row_count; ++row)
+      set.get_disk(2).add_read_fault(layout.get_row_offset(row) / kBlockSize, 1, {});
+  }
+};
+
+// The paced repair takes about 9 s to pass the volume's marked rows and reach the table (V9).
+TEST_F(LastTableMediaErrorTest, TakeoverLoadsTheCatalogWhenItsEntriesReturn) {
+  set.remove_member(1);
+  make_rows_unreadable(layout.get_row_count());
+  for (uint64_t block = 64; block < volume.size / kBlockSize; ++block) set.read_blocks(volume, block).IgnoreError();
+  set.crash_controller();
+  set.start_controller();
+  set.run_for(300ms);
+  set.replace_member(1);
+  set.run_for(2s);
+  ASSERT_FALSE(is_serving(set.get_status()));
+  // One member is left for the catalog, so its blocks need their entries.
+  clear_read_faults();
+  make_rows_unreadable(layout.get_first_volume_extent() * layout.get_extent_row_count());
+  set.run_for(400ms);
+  ASSERT_TRUE(is_serving(set.get_status())) << describe_status(set.get_status());
+  EXPECT_FALSE(set.get_status().is_catalog_damaged);
+  clear_read_faults();
+  set.wait_for_state(SetState::kHealthy);
+  expect_no_loss();
+}
+
 // The catch-up cannot verify the row's unchanged block, and a crash follows before the row's intent is trimmed (A7).
 TEST_F(TableMediaErrorTest, ReplayMakesNoLossFinal) {
   uint64_t written_block = 128;

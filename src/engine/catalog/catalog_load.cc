@@ -141,6 +141,10 @@ void CatalogStore::load_row(const CatalogRow& first, const CatalogRow& second,
       outdated_rows_.insert(first.row);
     }
   }
+  // The entries of these rows may have returned, and the paced repair can take long to reach the table (V9).
+  if (has_doubt && first.checksums.check != RowCheck::kNone) {
+    for (const CatalogRow* row : {&first, &second}) array_.verification_queue.add_row(row->row);
+  }
   if (has_doubt && unconverted_rows_.contains(first.row)) outdated_rows_.insert(first.row);
   if (data.size() != layout_.data_count) return;
   for (const CatalogRow* row : {&first, &second}) compare_row(*row, data, !cached_positions.is_empty());
