@@ -17,12 +17,12 @@ class AttachmentSchedule {
   void run_steps(size_t step_count) {
     for (size_t index = 0; index < step_count; ++index) {
       collect_replies();
-      switch (random_.draw_weighted_index({30, 3, 10, 1, 1, 4})) {
+      switch (random_.draw_weighted_index({40, 6, 10, 1, 1, 4})) {
         case 0:
-          if (!processes_.empty()) run_process_step(draw_process());
+          if (!live_processes_.empty()) run_process_step(*random_.draw_element(live_processes_));
           break;
         case 1:
-          begin_process();
+          if (live_processes_.size() < kMaxLiveProcessCount) begin_process();
           break;
         case 2:
           deliver_message();
@@ -42,6 +42,9 @@ class AttachmentSchedule {
   Counters& get_counters() { return scheduler_.get_counters(); }
 
  private:
+  // More would mostly be refused.
+  static constexpr size_t kMaxLiveProcessCount = 4;
+
   enum class Kind : uint8_t { kStart, kOtherGuest, kDirect, kDestination };
   enum class Phase : uint8_t { kIncoming, kRunning, kMigrated, kReplaced, kEnded };
   struct Process {
@@ -70,22 +73,16 @@ class AttachmentSchedule {
     uint64_t value = 0;
   };
 
-  // Mostly one of the newest, because most older ones have ended.
-  Process& draw_process() {
-    const size_t candidate_count = random_.draw_one_in(4) ? processes_.size() : std::min<size_t>(processes_.size(), 3);
-    return processes_[processes_.size() - 1 - random_.draw_below(candidate_count)];
-  }
-
   void begin_process() {
     Process process{.pid = static_cast<uint32_t>(processes_.size() + 1),
                     .kind = static_cast<Kind>(random_.draw_weighted_index({3, 1, 2, 0}))};
-    if (!processes_.empty() && random_.draw_one_in(2)) {
-      Process& source = draw_process();
+    if (!live_processes_.empty()) {
+      Process& source = *random_.draw_element(live_processes_);
       if (source.kind != Kind::kDirect && source.phase != Phase::kIncoming && !source.attachment_id.empty())
         process = {process.pid, Kind::kDestination, Phase::kIncoming, source.make_event().attachment.guest, &source};
     }
     if (process.kind == Kind::kDirect) process.connection = set_.open_connection().value();
-    processes_.push_back(process);
+    live_processes_.push_back(&processes_.emplace_back(process));
   }
 
   static void abandon_connection(Process& process) {
@@ -115,6 +112,7 @@ class AttachmentSchedule {
   }
 
   void release_process(Process& process) {
+    std::erase(live_processes_, &process);
     if (process.kind == Kind::kDirect && !process.connection->is_closed()) process.connection->access->close();
     for (const Attachment& attachment : set_.get_stored_attachments()) {
       if (attachment.process.pid == process.pid)
@@ -176,7 +174,11 @@ class AttachmentSchedule {
     const Message message = *position;
     messages_.erase(position);
     Process& process = *message.process;
-    if (message.connection == nullptr) return set_.attach_process(process.make_event()).IgnoreError();
+    if (message.connection == nullptr) {
+      if (set_.attach_process(process.make_event()).ok() && std::ranges::count(live_processes_, &process) == 0)
+        live_processes_.push_back(&process);
+      return;
+    }
     PendingResult<Status> reply =
         set_.start_write(*message.connection, message.value, [this, message] { check_write_start(message); });
     if (process.connection == message.connection && process.phase != Phase::kEnded) process.reply = std::move(reply);
@@ -224,6 +226,7 @@ class AttachmentSchedule {
 
   // These outlive the set, whose last writes refer to them.
   std::deque<Process> processes_;
+  std::vector<Process*> live_processes_;  // Also the ended ones that are not released yet.
   std::vector<Message> messages_;
   uint64_t last_value_ = 0;
   uint64_t started_value_ = 0;
@@ -235,7 +238,7 @@ class AttachmentSchedule {
 
 // --gtest_random_seed=N with --gtest_shuffle selects other seeds.
 TEST(AttachmentRandomTest, GuestsSeeOnlyTheirOwnWrites) {
-  constexpr uint64_t kSeedCount = 50;
+  constexpr uint64_t kSeedCount = 100;
   const uint64_t first_seed =
       kSeedCount * (GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0);
   Counters totals;
@@ -245,7 +248,7 @@ TEST(AttachmentRandomTest, GuestsSeeOnlyTheirOwnWrites) {
     for (const auto& [name, count] : schedule.get_counters()) totals[name] += count;
   }
   for (const char* name : {"migrations", "direct_writes", "attached_writes"})
-    EXPECT_GT(totals[name], kSeedCount / 4) << name;
+    EXPECT_GT(totals[name], kSeedCount) << name;
 }
 
 }  // namespace
