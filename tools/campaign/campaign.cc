@@ -71,11 +71,10 @@ ClientMode get_client_mode(const CampaignOptions& options, uint64_t volume_index
 
 // Succeeds if the volume exists already.
 Status create_volume(const AdminClient& client, const std::string& name, uint64_t size, const ClientMode& mode) {
-  Status status =
-      client
-          .send_request("volume/create",
-                        {{"name", name}, {"size_bytes", size}, {"single_writer", mode.is_single_writer}})
-          .status();
+  Status status = client
+                      .send_request("volume/create",
+                                    {{"name", name}, {"size_bytes", size}, {"single_writer", mode.is_single_writer}})
+                      .status();
   if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
   if (mode.label.empty()) return {};
   return client.send_request("volume/attach", {{"name", name}, {"label", mode.label}, {"address", "127.0.0.1"}})
