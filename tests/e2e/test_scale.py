@@ -143,6 +143,8 @@ def test_two_thousand_connections_are_served_at_once(cluster):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     uris = [cluster.create_volume(f"volume{index}", 16 * MIB) for index in range(4)]
+    for index in range(len(uris)):
+        cluster.run_admin("volume", "set", f"volume{index}", "--shared")
     clients = [connect_client(uris[index % len(uris)]) for index in range(connection_count)]
     for index, client in enumerate(clients):
         client.pwrite(make_block(index % len(uris), index * BLOCK_SIZE), index * BLOCK_SIZE)
