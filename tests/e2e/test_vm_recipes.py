@@ -181,7 +181,8 @@ def test_guest_with_a_manual_attachment_migrates_to_the_agent(clusters, hosts, w
     cluster = clusters[0]
     cluster.create_volume("old", "8MiB")
     cluster.run_admin("volume", "attach", "old", "--label", "vm1", "--address", "127.0.0.1")
-    for name, options in {"direct.xml": ["--label", "vm1"], "agent.xml": []}.items():
+    options_by_name: dict[str, list[str]] = {"direct.xml": ["--label", "vm1"], "agent.xml": []}
+    for name, options in options_by_name.items():
         block_device = json.dumps(run_json(cluster, "volume", "show", "old", *options)["qemu_blockdev"])
         words = ["-blockdev", block_device, "-device", "virtio-blk-pci,drive=disk0,id=virtio-disk0,addr=0x10"]
         (work_directory / name).write_text((work_directory / "vm1.xml").read_text().replace(
