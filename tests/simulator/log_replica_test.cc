@@ -70,6 +70,17 @@ class ReplicaSet : public TestSet {
     for (const uint64_t row : list_rows())
       lose_blocks(row, layout.get_all_members() - BitMask::make_single(position), loss);
   }
+  // Stores a replicated block without records at position 0 of a log row, and returns that row.
+  uint64_t store_stale_block(WriteVersion write_version) {
+    const ChecksumRecord record = read_record();
+    const uint64_t row = record.geometry.get_log_row(layout, write_version.serial);
+    const Block stale = Block::copy_from(Block::get_zero_block().data());
+    reinterpret_cast<LogRecord*>(stale.data() + kChecksumHeaderSize)[kReplicaRecordCount] =
+        LogRecord::make_replica_mark();
+    write_block_header({row, 0}, write_version, record.header_masks, stale.data());
+    get_media(row, 0).overwrite_block(get_disk_block(row), stale);
+    return row;
+  }
   // A block that only its checksum reveals proves that the entries are in use.
   void expect_complete_checksums(VolumeModel& volume) {
     EXPECT_EQ(count_events("checksums_lost"), 0);
@@ -158,17 +169,51 @@ TEST_F(LogReplicaTest, BlockOfACrashedTermIsNotBelieved) {
   set_.wait_until_destaged();
   set_.crash_controller();
   const ChecksumRecord record = set_.read_record();
-  const uint64_t row = record.geometry.get_log_row(set_.layout, record.log_head - 1);
-  const Block stale = Block::copy_from(Block::get_zero_block().data());
-  reinterpret_cast<LogRecord*>(stale.data() + kChecksumHeaderSize)[kReplicaRecordCount] =
-      LogRecord::make_replica_mark();
-  write_block_header({row, 0}, {record.find_log_term(record.log_head - 1) - 1, record.log_head - 1},
-                     record.header_masks, stale.data());
-  set_.get_media(row, 0).overwrite_block(set_.get_disk_block(row), stale);
+  const uint64_t row = set_.store_stale_block({record.find_log_term(record.log_head - 1) - 1, record.log_head - 1});
   set_.lose_blocks(row, set_.layout.get_all_members() - BitMask::make_single(0));
   set_.restart_and_accept_checksum_loss();
   EXPECT_EQ(set_.count_events("checksums_lost"), 1);
   set_.verify_volumes();
+}
+
+// The checkpoint names no term for the row, as for all rows of an earlier release.
+class UnknownTermReplicaTest : public LogReplicaTest {
+ protected:
+  UnknownTermReplicaTest() : LogReplicaTest(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_replica_options(3, 2);
+    options.stripe_area_size = 256 * kMiB;
+    return options;
+  }
+  void write_in_new_term(uint64_t block) {
+    set_.restart_controller();
+    set_.require_ok(set_.write_blocks(volume_, block));
+    set_.wait_until_destaged();
+    set_.run_for(100ms);
+  }
+  void restart_with_stale_block(BitMask lost_positions) {
+    for (int count = 0; count < 2; ++count) write_in_new_term(0);
+    const uint64_t sequence = set_.read_record().log_head - 1;
+    const uint32_t term = set_.read_record().find_log_term(sequence);
+    for (size_t count = 0; count < kMaxLogTermCount; ++count) write_in_new_term(1);
+    set_.crash_controller();
+    ASSERT_LE(set_.read_record().log_tail, sequence);
+    ASSERT_EQ(set_.read_record().find_log_term(sequence), 0);
+    set_.lose_blocks(set_.store_stale_block({term - 1, sequence}), lost_positions);
+    set_.restart_and_accept_checksum_loss();
+    set_.verify_volumes();
+  }
+};
+
+TEST_F(UnknownTermReplicaTest, SingleStaleBlockIsNotBelieved) {
+  restart_with_stale_block(set_.layout.get_all_members() - BitMask::make_single(0));
+  EXPECT_EQ(set_.count_events("checksums_lost"), 1);
+}
+
+TEST_F(UnknownTermReplicaTest, TwoParitiesOverruleAStaleBlock) {
+  restart_with_stale_block(set_.layout.get_data_positions() - BitMask::make_single(0));
+  EXPECT_EQ(set_.count_events("checksums_lost"), 0);
 }
 
 class AddedReplicaTest : public LogReplicaTest {
@@ -210,6 +255,33 @@ TEST_F(AddedReplicaTest, EarlierRowsAreReplacedAcrossCrashes) {
   EXPECT_LT(set_.get_status().capacity_bytes, capacity);
   set_.create_full_volume();
   expect_replicated_log();
+}
+
+// The errors end after each possible number of the loader's reads.
+TEST(UnreplicatedRowTest, MediaErrorsThatEndDuringTheLoadLoseNoChecksums) {
+  ClusterOptions options = make_replica_options(2, 1);
+  options.format.checksum_table = ChecksumTableOptions{};
+  for (uint32_t max_read_count = 1; max_read_count < 16; ++max_read_count) {
+    SCOPED_TRACE(max_read_count);
+    ReplicaSet set(disable_log_replication(options));
+    VolumeModel& volume = set.create_volume("volume", kMiB);
+    set.require_ok(set.write_blocks(volume, 0));
+    set.wait_until_destaged();
+    set.crash_controller();
+    const ChecksumRecord record = set.read_record();
+    const uint64_t row = record.geometry.get_log_row(set.layout, record.log_head - 1);
+    set.lose_blocks(row, set.layout.get_all_members(), BlockLoss::kMediaError);
+    uint32_t read_count = 0;
+    set.set_delay_function([&](const OperationInfo& operation) {
+      if (!operation.is_write() && operation.first_block == set.get_disk_block(row) && ++read_count > max_read_count) {
+        for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.get_media().clear_media_errors();
+      }
+      return 0ms;
+    });
+    set.restart_controller();
+    set.set_delay_function(nullptr);
+    EXPECT_EQ(set.count_events("checksums_lost"), 0);
+  }
 }
 
 TEST_F(AddedReplicaTest, FullSetServesAndGainsThemAfterADeletion) {

@@ -48,6 +48,22 @@ class LostRecordTest : public testing::TestWithParam<uint64_t> {
     set_.run_for(1s);
   }
 
+  // Keeps the fragments of the record that `later_record_count` others follow.
+  void select_record(uint64_t later_record_count) {
+    const auto get_sequence = [](const StoredFragment& fragment) { return fragment.header.records.front().sequence; };
+    const uint64_t sequence = get_sequence(std::ranges::max(fragments_, {}, get_sequence)) - later_record_count;
+    std::erase_if(fragments_, [&](const StoredFragment& fragment) { return get_sequence(fragment) != sequence; });
+  }
+
+  void expect_dropped_ranges(const std::string& ranges) {
+    std::vector<std::string> messages;
+    for (const Event& event : set_.get_cluster().get_events()) {
+      if (event.type == "write_dropped") messages.push_back(event.message);
+    }
+    EXPECT_THAT(messages, testing::ElementsAre(testing::AllOf(testing::HasSubstr("volume " + volume_.name + " "),
+                                                              testing::EndsWith("content: " + ranges))));
+  }
+
   void expect_wait_for_member() {
     ASSERT_EQ(set_.get_status().state, SetState::kUnavailable);
     EXPECT_NE(set_.get_status().reason.find("ecvol recover"), std::string::npos) << set_.get_status().reason;
@@ -111,18 +127,19 @@ TEST_P(LostRecordTest, RecordWithoutAProofIsReportedWithTheLaterOnes) {
   set_.run_for(1ms);
   set_.require_ok(set_.write_blocks(volume_, 5, 2));
   fragments_ = list_data_fragments(set_);
-  const auto get_sequence = [](const StoredFragment& fragment) { return fragment.header.records.front().sequence; };
-  const uint64_t last_sequence = get_sequence(std::ranges::max(fragments_, {}, get_sequence));
-  std::erase_if(fragments_,
-                [&](const StoredFragment& fragment) { return get_sequence(fragment) != last_sequence - 1; });
+  select_record(/*later_record_count=*/1);
   lose_record();
-  std::vector<std::string> messages;
-  for (const Event& event : set_.get_cluster().get_events()) {
-    if (event.type == "write_dropped") messages.push_back(event.message);
-  }
-  EXPECT_THAT(messages, testing::ElementsAre(testing::AllOf(testing::HasSubstr("volume " + volume_.name + " "),
-                                                            testing::EndsWith("content: 0+4096, 20480+8192"))));
+  expect_dropped_ranges("0+4096, 20480+8192");
   EXPECT_EQ(read_volume(), old_bytes);
+}
+
+TEST_P(LostRecordTest, LastPartWithoutAProofIsReportedWithItsWholeRequest) {
+  write_record(/*are_checkpoints_written=*/false, /*block_count=*/64);
+  const size_t fragment_count = fragments_.size();
+  select_record(/*later_record_count=*/0);
+  ASSERT_LT(fragments_.size(), fragment_count);
+  lose_record();
+  expect_dropped_ranges("0+262144");
 }
 
 // Two fragments are too few for a commit, and every member has shown that it has no further one.

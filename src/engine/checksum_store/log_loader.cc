@@ -131,6 +131,8 @@ class LogLoader {
     bool is_waiting = false;
     const std::string loss_id = std::to_string(sequence);
     RowRead row = make_read(sequence);
+    RowChecksums initial_checksums;
+    array_.checksums.find_checksums(row.row, {}, {}, initial_checksums);
     const absl::Cleanup end_wait = [&] {
       uint64_t expected_row = row.row;
       wait_.repeated_row.compare_exchange_strong(expected_row, LogWait::kNoRow);
@@ -163,6 +165,9 @@ class LogLoader {
         record_term(sequence, row);
         continue;
       }
+      // That term has decoded nothing, and may be that of a single stale block.
+      if (std::exchange(has_term, false))
+        array_.checksums.set_log_write_version(sequence, initial_checksums.write_version);
       const ReplicaRead replicas = co_await read_replicated_records(array_, channels, sequence);
       if (replicas.records) {
         add_records(row.row, *replicas.records, chunk);

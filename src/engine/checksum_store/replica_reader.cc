@@ -12,7 +12,6 @@ namespace {
 Task<Block> read_replicated_row(Array& array, Channels& channels, RowChecksums checksums, uint64_t row) {
   const Context& context = array.context;
   const Layout& layout = context.layout;
-  remove_media_error_marks(array.validity, row);
   std::vector<RowRead> reads;
   RowEvidence evidence{.row = row};
   const BitMask members =
@@ -53,6 +52,7 @@ Task<ReplicaRead> read_replicated_records(Array& array, Channels& channels, uint
     std::ranges::copy(get_block_payload<LogRecord>(block).first(kReplicaRecordCount), std::back_inserter(records));
   };
   uint32_t replica_count = 0;
+  // The marks of `row` stay. If it is not replicated, they tell the caller that reading it again may succeed.
   if (const Block block = co_await read_replicated_row(array, channels, checksums, row)) {
     add_block(block);
   } else if (!geometry.has_replica_rows(sequence)) {
@@ -61,6 +61,7 @@ Task<ReplicaRead> read_replicated_records(Array& array, Channels& channels, uint
     // These rows count as unused until all are found, so no member is blamed for one that was never written.
     do {
       const uint64_t replica_row = geometry.get_replica_row(layout, sequence, replica_count++);
+      remove_media_error_marks(array.validity, replica_row);
       const Block replica = co_await read_replicated_row(array, channels, checksums, replica_row);
       if (!replica) co_return ReplicaRead{.missing_row = replica_row};
       add_block(replica);

@@ -11,6 +11,16 @@ std::optional<uint64_t> decode_data_sequence(const RecordHeader& intent) {
   return decode_value(intent.descriptor, data_sequence) ? std::optional(data_sequence) : std::nullopt;
 }
 
+// The first field of a data record's descriptor: which part of its request the record is.
+constexpr uint8_t kWholeRequest = 0;
+constexpr uint8_t kFirstRequestPart = 1;
+constexpr uint8_t kLastRequestPart = 3;
+
+uint8_t decode_request_part(const RecordHeader& record) {
+  uint8_t part = kWholeRequest;
+  return decode_value(record.descriptor, part) ? part : kWholeRequest;
+}
+
 }  // namespace
 
 bool FoundRecords::Group::is_duplicate(const Location& location) const {
@@ -164,6 +174,15 @@ std::vector<std::vector<uint8_t>> FoundRecords::list_dropped_descriptors(const P
   for (const Location& location : group.locations) members.insert(location.member);
   if (members.get_count() < group.header.width + context_.layout.parity_count) return {};
   std::vector<std::vector<uint8_t>> descriptors;
+  // A request commits by its last part, so the accepted parts of an unfinished one are dropped too.
+  for (size_t index = prefix.records.size(); index-- > 0 && prefix.terms[index] == term;) {
+    if (prefix.records[index] == nullptr) break;
+    const RecordHeader& record = *prefix.records[index]->header;
+    const uint8_t part = decode_request_part(record);
+    if (part == kLastRequestPart) break;
+    if (part != kWholeRequest) descriptors.push_back(record.descriptor);
+    if (part == kFirstRequestPart) break;
+  }
   for (; next != records.end() && next->first.first == term; ++next)
     descriptors.push_back(next->second.header->descriptor);
   return descriptors;

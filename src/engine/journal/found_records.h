@@ -50,8 +50,8 @@ class FoundRecords {
   static bool drop_dependent_intents(Prefix& intents, uint64_t data_end);
   // Decodes the records, and adds their segments to `live_segments`, which is indexed by member.
   RecoveredJournal take_records(const Prefix& prefix, std::vector<LiveSegments>& live_segments);
-  // The descriptors of the records that follow `prefix`, if the first may have had enough fragments for its commit.
-  // `hiding_members` may have one that the scan has not found.
+  // The descriptors of the records that follow `prefix`, and of the earlier parts of their request, if the first may
+  // have had enough fragments for its commit. `hiding_members` may have one that the scan has not found.
   std::vector<std::vector<uint8_t>> list_dropped_descriptors(const Prefix& prefix, BitMask hiding_members) const;
   // By member: the corrupt headers and payloads that no crash explains. Requires a scan of every disk that was sent
   // fragments, and the prefixes of all journals.
