@@ -175,8 +175,8 @@ std::vector<std::vector<uint8_t>> FoundRecords::list_dropped_descriptors(const P
   if (members.get_count() < group.header.width + context_.layout.parity_count) return {};
   std::vector<std::vector<uint8_t>> descriptors;
   // A request commits by its last part, so the accepted parts of an unfinished one are dropped too.
-  for (size_t index = prefix.records.size(); index-- > 0 && prefix.terms[index] == term;) {
-    if (prefix.records[index] == nullptr) break;
+  for (size_t index = prefix.records.size(); index-- > 0;) {
+    if (prefix.terms[index] != term || prefix.records[index] == nullptr) break;
     const RecordHeader& record = *prefix.records[index]->header;
     const uint8_t part = decode_request_part(record);
     if (part == kLastRequestPart) break;
