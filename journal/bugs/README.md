@@ -9,12 +9,8 @@ The table lists the bugs that are open, in the order of the README's [known issu
 |---|---|
 | [A copy to a disk with unreadable sectors loses blocks](copy-retires-the-only-readable-disk.md) | `DiskSwitchTest.SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead` |
 | [Writes after a failed switch to a former disk reach neither disk of the member](write-after-a-failed-switch-reaches-neither-disk.md) | `FormerDiskFailureTest.WriteAfterAFailedSwitchReachesTheReplacement` |
-| [Blocks stay bad after their media errors have ended](replay-made-a-loss-final.md) | `ReplayedBadRowTest.ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRelease`, `RestoredRowTest.BlocksStayReadableAfterACrashBeforeTheNextCheckpoint` |
-| [Blocks beside a bad one stay bad](earlier-discard-makes-a-loss-final.md) | `DiscardedNeighborTest.ParityRestoresABlockBesideThreeReturnedPlaceholders` |
-| [Intact blocks read as errors after a restart](state-log-overflow-made-losses-final.md) | `WidenedMarkTest.BlocksBetweenCorruptOnesAreReadableAfterARestart` |
 | [The resumed source of a migration writes beside its destination](resumed-source-of-a-migration.md) | `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
-| [The recomputation of lost checksums stops](undetermined-row-stops-the-recomputation.md) | `UndeterminedWriteTest.LaterRowsGetTheirChecksums` |
 | [A disk failure during a write to a damaged row can fail all writes](held-home-write-stops-all-writes.md) | `HeldWideRowTest.IntactRowsStayWritable` |
 | [Writes to intact rows can fail](late-replies-during-long-media-errors.md) | `FaultyRowWriteTest.BurstToManyHungRowsFailsNoWriteToAnIntactRow` |
 | [A reply can take more than 5 s](late-replies-during-long-media-errors.md) | `HeldRecordTest.WriteThatADiskHoldsAfterAnOutageMeetsTheBound` |

@@ -29,3 +29,7 @@ This was not changed. A disk that has never got the row holds zeros too, so coun
 `DiscardedNeighborTest.ParityRestoresABlockBesideThreeReturnedPlaceholders` is the expected failure.
 
 The operator's consent does not replace the spare block in these rows, because that [gave wrong answers](discard-decoded-a-mixed-codeword.md).
+
+## Closed by [poison blocks](../poison.md)
+
+A discarded block is poison and not lost, so its row is an ordinary one. The expected failure is the regular test `DiscardedNeighborTest.ParityRestoresABlockBesideThreeReturnedPoisonBlocks`.

@@ -29,7 +29,7 @@ The second crash could be told apart by a further field of the checkpoint, which
 `ReplayedBadRowTest.ParityRestoresTheBlocksAfterALostCatalogRecord` and `*AfterACrashOfAnEarlierRelease` fail without the third. `*AfterAShortTermOfAnEarlierRelease` is the expected failure.
 The last two set the flag in a checkpoint of this release. The exception for a rejournaled row has no test.
 
-## Open: one crash just after the restoration
+## One crash just after the restoration
 
 **Finder.** An independent tester (a model) of the late fixes, with real processes: 4+2, default settings, no upgrade and no second crash. It is a race, which showed in 8 of 13 runs on three builds. The tester found it to be no regression.
 
@@ -44,3 +44,7 @@ A window that had restored a block awaited `commit_checkpoint` directly after it
 The change is not in the code. Neither the tester's script, other tests nor simulator seeds ran with it, its cost was not measured, and a checkpoint that times out would still leave the race open.
 
 **Test.** `RestoredRowTest.BlocksStayReadableAfterACrashBeforeTheNextCheckpoint` is the expected failure: three blocks stay bad. `*AfterACrashThatFollowsACheckpoint` crashes 100 ms later, and passes.
+
+## Closed by [poison blocks](../poison.md)
+
+A lost block is provable by parity unless it is `unproven`, and no replay of this release changes that. Both expected failures are regular tests. A bad block in a row that an earlier release was writing at its crash still needs its entry, which is a [limit](../../docs/promises.md#limits).

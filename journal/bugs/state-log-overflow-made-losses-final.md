@@ -32,3 +32,7 @@ omits marks, which gives wrong answers, or adds some, which gives errors.
 **Cost.** The snapshot of an overflowing log encodes its marks twice, and visits each extent that has a lost block. Not measured. `bad-block list` is incomplete until the scrub has ended.
 
 **Tests.** `WidenedMarkTest.*` and `SnapshotBuilderTest.Overflow*`. `WidenedMarkTest.BlocksBetweenCorruptOnes*` is the expected failure.
+
+## Closed by [poison blocks](../poison.md)
+
+An overflow drops the marks `lost` and `contradicted`, and a read finds the contradiction again. That is the first partial fix above, with its drawback: once the mark is dropped and the block's member is gone, a read returns the value on which the other k + 1 blocks agree, as it would if no scrub had run. The discard has no limit any more. The expected failure is a regular test.

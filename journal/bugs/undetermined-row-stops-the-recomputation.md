@@ -1,4 +1,4 @@
-# Open: an undetermined row stops the recomputation of the checksums
+# An undetermined row stopped the recomputation of the checksums
 
 **Found by** `ecvol-simulate`, run by a model: seed 70028759 of 894355b.
 
@@ -16,3 +16,7 @@ It ends when the blocks return, or with `bad-block discard`. The simulated opera
 | Leaving only that row uncovered | The checkpoint has a bounded list of uncovered ranges, and the walk and its coverage handle only the first one. That was too large a change for the time left. |
 
 **Tests.** `UndeterminedWriteTest.LaterRowsGetTheirChecksums` is the expected failure. `UndeterminedWriteTest.RecomputationEnds*` show the two ways in which it ends.
+
+## Closed by [poison blocks](../poison.md)
+
+`kLostEntry` now means only that a block has no entry, so the first option has lost its drawback. The row's replay queues a window, whose parity check gives the blocks their entries. The expected failure is a regular test.

@@ -15,11 +15,11 @@ BLOCK_SIZE = 4096
 SLOT_SIZE = 16384
 BACKUP_OFFSET = 2**20
 ZERO_BLOCK = bytes(BLOCK_SIZE)
-DIRTY, REPAIRABLE, CONTRADICTED, LOST, UNREADABLE, INTACT, DISCARDED, RESTORABLE = range(8)
+DIRTY, REPAIRABLE, CONTRADICTED, UNPROVEN, UNREADABLE, INTACT, DISCARDED, RESTORABLE, LOST, POISONED = range(10)
 ERASE, INSERT, INSERT_DATA, OMISSION, INSERT_GROUPS = range(5)
 WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
 SECTOR_SIZE = 512
-WITNESS_FLAG, DATA_FLAG, BLOCK_WITNESS_COUNT = 16, 32, 204
+WITNESS_FLAG, DATA_FLAG, REWRITE_FLAG, BLOCK_WITNESS_COUNT = 16, 32, 128, 204
 CRC_TABLE = [reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82f63b78, range(8), byte) for byte in range(256)]
 XXH3_WITH_SECRET = ctypes.CFUNCTYPE(ctypes.c_uint64, *[ctypes.c_char_p, ctypes.c_size_t] * 2)(
     ("XXH3_64bits_withSecret", ctypes.CDLL("libxxhash.so.0")))
@@ -241,6 +241,7 @@ class SetReader:
         self.intended_blocks: dict[int, dict[int, bytes | None]] = defaultdict(dict)
         # By row: the changed positions of its last intent, and the sector values of each parity's witness.
         self.witnessed_rows: dict[int, tuple[list[int], dict[int, tuple[int, ...]]]] = {}
+        self.rewritten_parts: dict[int, dict[int, bytes]] = {}  # By row and position, until the row is whole.
         for data_records, intents in zip(self.journals[::2], self.journals[1::2]):
             self.apply_data_records(data_records)
             for header, payload in intents:
@@ -308,6 +309,13 @@ class SetReader:
             row += row_increment
             stripe, block_index = divmod(row, strip_block_count)
             blocks = self.intended_blocks[row]
+            if parities & REWRITE_FLAG:
+                parts = self.rewritten_parts[row] = {} if data_positions & 1 else self.rewritten_parts.get(row, {})
+                parts.update({position: payload.read(BLOCK_SIZE) for position in list_bits(data_positions)})
+                if len(parts) < data_count:
+                    continue
+                blocks.update(self.rewritten_parts.pop(row))
+                data_positions = 0
             for position in list_bits(data_positions):
                 versions = self.versions[(stripe * data_count + position) * strip_block_count + block_index]
                 blocks[position] = (payload.read(BLOCK_SIZE) if parities & DATA_FLAG else
@@ -355,7 +363,7 @@ class SetReader:
         strip, block_index = divmod(address, self.state.strip_block_count)
         stripe, position = divmod(strip, self.state.data_count)
         row = stripe * self.state.strip_block_count + block_index
-        assert row not in self.marks[(position + stripe) % self.member_count, LOST]
+        assert not any(row in self.marks[(position + stripe) % self.member_count, mark] for mark in (UNPROVEN, LOST))
         offset = self.stripe_area_offset + row * BLOCK_SIZE
         blocks = {(member - stripe) % self.member_count: image[offset:offset + BLOCK_SIZE]
                   for member, (_, image) in self.members.items() if row < self.state.slots[member].cursor and
@@ -364,6 +372,12 @@ class SetReader:
             return b"".join(self.decode_witnessed_sector(row, blocks, sector)[position] for sector in range(8))
         blocks = {index: block for index, block in (blocks | self.intended_blocks[row]).items() if block}
         return blocks.get(position) or decode_data(blocks, self.state.data_count)[position]
+
+    def is_poison(self, address):
+        magic = int.from_bytes(b"ECVLMARK", "little")
+        words = [magic, 1] + [hash_integers(self.state.hash_secret, magic, 1, address, index)
+                              for index in range(2, BLOCK_SIZE // 8)]
+        return self.read_block(address) == struct.pack(f"<{len(words)}Q", *words)
 
     def read_catalog_block(self, index):
         """Returns whether the block has a block header, and its body."""

@@ -13,8 +13,8 @@ import pytest
 from checksum_reader import ChecksumReader
 from client_support import HOSTS, show_volume
 from daemon_support import list_event_types, run_json
-from format_reader import (BLOCK_SIZE, DIRTY, DISCARDED, INTACT, LOST, REPAIRABLE, RESTORABLE, UNREADABLE, SetReader,
-                           compute_crc, read_superblock)
+from format_reader import (BLOCK_SIZE, DIRTY, DISCARDED, INTACT, POISONED, REPAIRABLE, RESTORABLE, UNPROVEN,
+                           UNREADABLE, SetReader, compute_crc, read_superblock)
 from harness import BIN_DIRECTORY, MIB, run_program, wait_until, write_pattern
 from raw_client import WRITE, RawClient, encode_request
 from stored_set import (MEMBER_COUNT, PHASE_COUNT, connect_volume, create_filled_cluster, get_expected_volumes,
@@ -37,7 +37,7 @@ def list_stored_differences(reader):
 def ignore_damage_marks(reader):
     """The media errors of the stored sets have left the blocks' bytes intact."""
     for slot in range(MEMBER_COUNT):
-        reader.marks[slot, LOST].clear()
+        reader.marks[slot, UNPROVEN].clear()
         reader.marks[slot, REPAIRABLE].clear()
     return reader
 
@@ -106,8 +106,8 @@ def test_writer_of_a_stored_set_keeps_its_export_name_and_no_other_client_writes
 def test_documented_format_reads_the_marks_of_bad_blocks():
     reader = SetReader(load_images("4_bad_blocks"))
     counts = {mark: sum(len(reader.marks[slot, mark]) for slot in range(MEMBER_COUNT))
-              for mark in (LOST, UNREADABLE, INTACT, DISCARDED, RESTORABLE)}
-    assert counts == {LOST: 7, UNREADABLE: 6, INTACT: 1, DISCARDED: 1, RESTORABLE: 3}
+              for mark in (UNPROVEN, UNREADABLE, INTACT, DISCARDED, RESTORABLE)}
+    assert counts == {UNPROVEN: 7, UNREADABLE: 6, INTACT: 1, DISCARDED: 1, RESTORABLE: 3}
     assert set(list_stored_differences(ignore_damage_marks(reader))) <= {("second", 0)}
 
 
@@ -121,6 +121,19 @@ def test_bad_blocks_of_a_stored_set_return_unless_they_were_discarded(start_clus
     assert list_different_blocks(read_volumes(cluster)) == []
     cluster.wait_for_state("healthy")
     cluster.check_parity()
+
+
+def test_discard_replaces_a_stored_placeholder_by_the_documented_poison(start_cluster):
+    cluster = start_stored_set(start_cluster, "4_bad_blocks")
+    wait_until(lambda: cluster.get_status()["bad_block_count"] == 1, "the restoration of the bad blocks")
+    cluster.run_admin("bad-block", "discard", "--accept-data-loss")
+    cluster.run_verb("stop", "controller0")
+    reader = SetReader(read_images(cluster)[:MEMBER_COUNT])
+    assert not any(reader.marks[slot, UNPROVEN] for slot in range(MEMBER_COUNT))
+    [(member, row)] = [(slot, row) for slot in range(MEMBER_COUNT) for row in reader.marks[slot, POISONED]]
+    stripe, block_index = divmod(row, reader.state.strip_block_count)
+    strip = stripe * reader.state.data_count + (member - stripe) % MEMBER_COUNT
+    assert reader.is_poison(strip * reader.state.strip_block_count + block_index)
 
 
 def test_documented_format_reads_a_table_row_that_the_merge_has_skipped():

@@ -598,12 +598,9 @@ TEST_F(UndeterminedWriteTest, OverwritingTheUnknownBlockEndsTheWait) {
   expect_no_loss();
 }
 
-// journal/bugs/undetermined-row-stops-the-recomputation.md
 TEST_F(UndeterminedWriteTest, LaterRowsGetTheirChecksums) {
-  expect_known_bug("other rows lack their checksums", [&] {
-    lose_checksum_log();
-    EXPECT_LE(set.get_status().checksums.uncovered_bytes, kBlockSize) << "other rows lack their checksums";
-  });
+  lose_checksum_log();
+  EXPECT_EQ(set.get_status().checksums.uncovered_bytes, 0);
 }
 
 TEST_F(UndeterminedWriteTest, RecomputationEndsWhenTheBlocksReturn) {

@@ -8,7 +8,6 @@
 #include "simulator/edit_checkpoint.h"
 #include "simulator/journal_region.h"
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -112,12 +111,10 @@ TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksAfterACrashOfAnEarlierRelease)
   set.verify_set();
 }
 
-// journal/bugs/replay-made-a-loss-final.md
 TEST_F(ReplayedBadRowTest, ParityRestoresTheBlocksAfterAShortTermOfAnEarlierRelease) {
   set.restart_controller();
   ASSERT_NO_FATAL_FAILURE(recover_from_crash_of_earlier_release());
-  expect_known_bug("the blocks stay bad",
-                   [this] { EXPECT_EQ(set.get_status().bad_block_count, 0) << "the blocks stay bad"; });
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
 }
 
 // A write to position 3 is held while the other data blocks have media errors. The errors end, a read restores those
@@ -165,14 +162,12 @@ TEST_F(RestoredRowTest, BlocksStayReadableAfterACrashThatFollowsACheckpoint) {
   set.verify_set();
 }
 
-// journal/bugs/replay-made-a-loss-final.md
 TEST_F(RestoredRowTest, BlocksStayReadableAfterACrashBeforeTheNextCheckpoint) {
   crash_and_recover_without_checksums();
-  expect_known_bug("the blocks stay bad",
-                   [this] { EXPECT_EQ(set.get_status().bad_block_count, 0) << "the blocks stay bad"; });
+  EXPECT_EQ(set.get_status().bad_block_count, 0);
 }
 
-// The block at position 0 is discarded, and its placeholder is stored.
+// The block at position 0 is discarded, and its poison is stored.
 class DiscardedNeighborTest : public ReplayedBadRowTest {
  protected:
   void SetUp() override {
@@ -214,7 +209,7 @@ TEST_F(DiscardedNeighborTest, ParityRestoresTheOtherBlocksAfterTheRecomputationA
   overwrite_discarded_block_and_verify_set();
 }
 
-TEST_F(DiscardedNeighborTest, ParityRestoresTheOtherBlocksBesideAnUnreadablePlaceholder) {
+TEST_F(DiscardedNeighborTest, ParityRestoresTheOtherBlocksBesideUnreadablePoison) {
   lose_checksums_during_media_errors({0, 1, 4});
   end_media_errors();
   set.complete_scrub();
@@ -242,8 +237,7 @@ TEST_F(DiscardedNeighborTest, ParityConfirmsNoBlockOfASecondDiscard) {
   EXPECT_EQ(set.get_status().bad_block_count, 4);
 }
 
-// journal/bugs/earlier-discard-makes-a-loss-final.md
-TEST_F(DiscardedNeighborTest, ParityRestoresABlockBesideThreeReturnedPlaceholders) {
+TEST_F(DiscardedNeighborTest, ParityRestoresABlockBesideThreeReturnedPoisonBlocks) {
   start_read_with_media_errors({1, 2, 4, 5});
   set.wait_until([](const SetStatus& status) { return status.bad_block_count == 3; });
   ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
@@ -255,8 +249,7 @@ TEST_F(DiscardedNeighborTest, ParityRestoresABlockBesideThreeReturnedPlaceholder
   lose_checksums_during_media_errors({});
   end_media_errors();
   set.complete_scrub();
-  expect_known_bug("the block stays bad",
-                   [this] { EXPECT_EQ(set.get_status().bad_block_count, 3) << "the block stays bad"; });
+  EXPECT_EQ(set.get_status().bad_block_count, 3);
 }
 
 // Nothing tells which of the three blocks is wrong, and the recomputation gives each of them kLostEntry.
@@ -301,7 +294,7 @@ class EncodedPlaceholderTest : public ReplayedBadRowTest {
     const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
     for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
       edit_marks(set, disk, [&](Validity& validity) {
-        validity.set_codeword_intact(row, false);
+        validity.add_mark(layout.get_member(row, 2), RowMark::kUnproven, row);
         for (const uint32_t position : layout.get_parity_positions())
           validity.remove_mark(layout.get_member(row, position), RowMark::kRepairable, row);
       });

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -45,7 +44,7 @@ void lose_blocks_across_an_overflow(Variant variant) {
   set.wait_until([](const SetStatus& status) { return status.scrub.completed_count == 1; });
   ASSERT_GT(set.get_scheduler().get_counters()["event.state_log_overflow"], 0);
   if (variant == Variant::kDiscard || variant == Variant::kDiscardAndOverwrite) {
-    EXPECT_EQ(run_discard(set).code(), ErrorCode::kResourceExhausted);
+    EXPECT_EQ(run_discard(set), Status());
     EXPECT_GT(set.get_scheduler().get_counters()["event.bad_blocks_discarded"], 0);
   }
   if (variant == Variant::kDiscardAndOverwrite) {
@@ -59,7 +58,11 @@ void lose_blocks_across_an_overflow(Variant variant) {
   set.restart_controller();
   // Widened marks would also cover the rows between the unreadable ones.
   for (uint64_t block = 0; block < 96; ++block) {
-    if ((variant == Variant::kDiscard || variant == Variant::kCorrupt) && block % 2 == 0) continue;
+    if ((variant == Variant::kDiscard || variant == Variant::kCorrupt) && block % 2 == 0) {
+      // The tenant fails the run at a wrong answer.
+      set.read_blocks(volume, block).IgnoreError();
+      continue;
+    }
     ASSERT_EQ(set.read_blocks(volume, block), Status()) << "block " << block;
   }
 }
@@ -127,7 +130,7 @@ TEST(WidenedMarkTest, DiscardWidensNoMarkWhileTheChecksumsAreComputed) {
     set.run_for(1ms);
   }
   set.run_for(5s);
-  EXPECT_EQ(run_discard(set).code(), ErrorCode::kResourceExhausted);
+  EXPECT_EQ(run_discard(set), Status());
   EXPECT_GT(set.get_scheduler().get_counters()["event.bad_blocks_discarded"], 0);
   set.crash_controller();
   for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
@@ -136,9 +139,8 @@ TEST(WidenedMarkTest, DiscardWidensNoMarkWhileTheChecksumsAreComputed) {
     ASSERT_EQ(set.read_blocks(volume, block), Status()) << "block " << block;
 }
 
-// journal/bugs/state-log-overflow-made-losses-final.md
 TEST(WidenedMarkTest, BlocksBetweenCorruptOnesAreReadableAfterARestart) {
-  expect_known_bug("DATA_LOSS: the block at array address", [] { lose_blocks_across_an_overflow(Variant::kCorrupt); });
+  lose_blocks_across_an_overflow(Variant::kCorrupt);
 }
 
 }  // namespace

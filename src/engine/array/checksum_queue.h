@@ -22,8 +22,6 @@ class ChecksumQueue {
 
   // The merge is far behind, so background work should leave the log and the disks to it.
   std::atomic<bool> is_log_nearly_full = false;
-  // The windows whose new entries of restored blocks are not in the log yet.
-  std::atomic<uint64_t> unlogged_restoration_count = 0;
   // Notified when the queue stops being empty, and when the log stops being nearly full.
   Notifier changed;
 

@@ -52,7 +52,7 @@ bool try_complete_by_parity(Array& array, BitMask readable, RowRead& row) {
 
 // The lost blocks, which are a part of the codeword although they fail their check.
 BitMask find_unchecked_blocks(const Array& array, const RowChecksums& checksums, const RowRead& row) {
-  // Lost marks that the state log has widened may cover rows of the checksum table, whose write versions still decide.
+  // Marks that the state log has widened may cover rows of the checksum table, whose write versions still decide.
   if (checksums.check == RowCheck::kWriteVersion) return {};
   return array.get_marked_positions(row.row, array.context.layout.get_data_positions() - row.answered, RowMark::kLost);
 }
@@ -62,9 +62,16 @@ void drop_corrupt_blocks(Array& array, const RowChecksums& checksums, RowRead& r
   BitMask corrupt =
       find_corrupt_blocks(layout, checksums, make_evidence(row), row.present - row.published - row.verified);
   if (!corrupt.is_empty()) corrupt = corrupt - find_unchecked_blocks(array, checksums, row);
-  for (const uint32_t position : corrupt)
+  for (const uint32_t position : corrupt) {
+    // The state log may have dropped the lost mark of a block without an entry (M8).
+    if (checksums.check == RowCheck::kEntries && checksums.entries[position] == kLostEntry) {
+      array.overlay.try_mark_invalid(row.row, position, row.versions[position], RowMark::kLost);
+      array.verification_queue.add_row(row.row);
+      continue;
+    }
     array.report_corruption(row.row, position, row.versions[position], /*is_published=*/false,
                             row.blocks[position].data());
+  }
   row.verified = row.present = row.present - corrupt;
 }
 

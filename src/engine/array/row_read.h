@@ -16,7 +16,7 @@ struct RowRead : RowSnapshot {
   bool is_deferred = false;
   bool is_decoded = false;  // Some blocks come from neither their member nor the overlay.
   bool is_damaged = false;  // It has failed, and not because more than p members are lost.
-  BitMask lost;             // Positions that `skips_lost_blocks` removed from the first choice.
+  BitMask lost;             // With `skips_lost_blocks`: the requested positions that are lost or poison.
 
   // Internal.
   BitMask pending;     // Positions with an outstanding disk read.

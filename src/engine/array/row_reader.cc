@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "engine/format/marker_block.h"
+
 namespace ecvol {
 namespace {
 
@@ -192,6 +194,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       const Outcome check_outcome = check_row(row, readable - find_dispensable_blocks(row, connected, now));
       row.is_successful = check_outcome == Outcome::kComplete;
       row.is_damaged = row.is_deferred = false;
+      if (row.is_successful) find_poison_blocks(row);
       if (row.is_successful) continue;
       if (!sources) sources = find_sources(connected, now);
       std::optional<BitMask> plan;
@@ -253,7 +256,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.verification = array_.verification_queue.add_row(row.row);
       row.next_verification_time = find_next_retry_time(row.row, now);
     }
-    if (!array_.validity.has_restorable_marks(row.row) &&
+    const BitMask lost = array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
+    if ((array_.get_marked_positions(row.row, lost, RowMark::kUnproven) |
+         array_.get_marked_positions(row.row, lost, RowMark::kContradicted)) == lost &&
         array_.get_marked_positions(row.row, layout_.get_all_members(), RowMark::kRepairable).is_empty()) {
       return false;
     }
@@ -290,6 +295,17 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
                                          layout_.get_parity_positions());
     }
     return true;
+  }
+
+  // The state log may have dropped their marks (M8).
+  void find_poison_blocks(RowRead& row) {
+    for (const uint32_t position : row.answered) {
+      if (!is_poison_block(array_.context.hash, layout_.get_address({row.row, position}), row.blocks[position].data()))
+        continue;
+      row.lost.insert(position);
+      if (!array_.validity.has_mark(layout_.get_member(row.row, position), RowMark::kPoisoned, row.row))
+        array_.overlay.try_mark_invalid(row.row, position, row.versions[position], RowMark::kPoisoned);
+    }
   }
 
   // Returns kReading if more blocks may complete the row.

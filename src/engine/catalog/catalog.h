@@ -61,6 +61,9 @@ class Catalog {
   Task<Status> resolve_bad_block(std::string name, uint64_t offset, bool is_stored);
   // Gives up the damaged parts of the catalog: their ranges read as zeros afterwards, and their extents are freed.
   Task<Status> restore_catalog();
+  // Writes the fenced rows whole, each through its volume's lane. Returns those that have a volume, or nothing if that
+  // has failed. The catalog repairs the other rows by itself.
+  Task<std::optional<std::vector<uint64_t>>> rewrite_volume_rows(std::vector<RowUpdate> updates);
   // An empty name is the catalog. Nothing is returned for an extent without a volume.
   std::optional<VolumeLocation> locate_address(uint64_t address) const;
 

@@ -10,7 +10,7 @@ std::vector<BlockLocation> list_lost_blocks(const Array& array, RowRange rows) {
   const Layout& layout = array.context.layout;
   std::vector<BlockLocation> blocks;
   for (const uint32_t member : layout.get_all_members()) {
-    for (const uint64_t row : array.validity.list_marks(member, RowMark::kLost, rows, rows.get_count()))
+    for (const uint64_t row : array.validity.list_bad_rows(member, rows, rows.get_count()))
       blocks.push_back({row, layout.get_position(row, member)});
   }
   return blocks;
@@ -20,8 +20,7 @@ std::optional<uint32_t> find_extent_with_lost_block(const Array& array, uint32_t
   const Layout& layout = array.context.layout;
   RowRange rows{first_extent * layout.get_extent_row_count(), layout.get_row_count()};
   for (const uint32_t member : layout.get_all_members()) {
-    if (rows.get_count() == 0 || array.validity.count_marks(member, RowMark::kLost) == 0) continue;
-    for (const uint64_t row : array.validity.list_marks(member, RowMark::kLost, rows, 1)) rows.end = row;
+    for (const uint64_t row : array.validity.list_bad_rows(member, rows, 1)) rows.end = row;
   }
   if (rows.end == layout.get_row_count()) return std::nullopt;
   return rows.end / layout.get_extent_row_count();
@@ -132,6 +131,28 @@ Task<bool> Catalog::repair_extent(uint32_t extent) {
     if (!(co_await run_on(state->get_executor(), state->zero_padding_block(block))).ok()) break;
   }
   co_return true;
+}
+
+Task<std::optional<std::vector<uint64_t>>> Catalog::rewrite_volume_rows(std::vector<RowUpdate> updates) {
+  std::vector<uint64_t> rows;
+  std::vector<std::vector<RowUpdate>> updates_by_lane(volume_lanes_.size());
+  for (RowUpdate& update : updates) {
+    const uint64_t extent = update.row / layout_.get_extent_row_count();
+    if (extent < layout_.get_first_volume_extent()) continue;
+    const auto entry = entries_.find(store_.get_extent_owner(extent).volume_id);
+    if (entry == entries_.end()) continue;
+    const auto lane = std::ranges::find(volume_lanes_, &entry->second.state->get_lane(), &VolumeLane::lane);
+    rows.push_back(update.row);
+    updates_by_lane[lane - volume_lanes_.begin()].push_back(std::move(update));
+  }
+  // Each lane gets its rows before the drain of an extent that is freed later (V2).
+  std::vector<Task<bool>> writes;
+  for (size_t index = 0; index < volume_lanes_.size(); ++index) {
+    Lane& lane = *volume_lanes_[index].lane;
+    writes.push_back(run_on(lane.get_executor(), lane.rewrite_rows(std::move(updates_by_lane[index]))));
+  }
+  if (std::ranges::count(co_await run_all(std::move(writes)), false) != 0) co_return std::nullopt;
+  co_return rows;
 }
 
 Task<Status> Catalog::restore_catalog() {

@@ -62,8 +62,7 @@ class CatalogRowReader : public std::enable_shared_from_this<CatalogRowReader> {
     for (CatalogRow& row : rows_) {
       row.lost = array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
       array_.overlay.refresh_snapshot(row);
-      // No placeholder has entered these k blocks.
-      if (row.present.get_count() >= layout_.data_count && array_.validity.is_codeword_intact(row.row)) row.lost = {};
+      if (row.present.get_count() >= layout_.data_count && array_.validity.has_true_codeword(row.row)) row.lost = {};
       const BitMask valid_members = layout_.get_all_members() - array_.validity.get_invalid_members(row.row);
       row.unreachable = layout_.get_positions(row.row, valid_members) - row.present;
       is_decodable &= row.present.get_count() >= layout_.data_count || row.unreachable.is_empty();

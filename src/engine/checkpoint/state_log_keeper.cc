@@ -85,11 +85,8 @@ void StateLogKeeper::report_damage_overflow(uint32_t slot, RowMark mark) {
   if (grouped_mark_count_) return;
   context_.emit_event(
       EventSeverity::kCritical, "state_log_overflow",
-      "the {} damaged blocks of member {} exceed the state log of {} bytes; after a restart, {}",
-      validity_.count_marks(slot, mark), slot, capacity_,
-      has_checksums_
-          ? "a scrub finds them again"
-          : "a scrub finds the unreadable ones again, and the blocks around the others may count as damaged too");
+      "the {} damaged blocks of member {} exceed the state log of {} bytes; after a restart, a scrub finds them again",
+      validity_.count_marks(slot, mark), slot, capacity_);
 }
 
 void StateLogKeeper::report_dirty_groups(uint64_t group_row_count) {

@@ -442,7 +442,7 @@ void ChecksumTable::accept_unchecked_rows() {
   accepted_damage_count_ = damage_count_;
 }
 
-bool ChecksumTable::is_belief_accepted(uint64_t row) const {
+bool ChecksumTable::are_unverified_reads_allowed(uint64_t row) const {
   if (!is_uncovered(row)) return false;
   const std::lock_guard lock(mutex_);
   return accepted_damage_count_ == damage_count_;

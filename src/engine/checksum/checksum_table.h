@@ -144,7 +144,7 @@ class ChecksumTable {
   bool may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const;
   // The operator's consent to believe the rows that are uncovered now without a spare block. Further damage ends it.
   void accept_unchecked_rows();
-  bool is_belief_accepted(uint64_t row) const;
+  bool are_unverified_reads_allowed(uint64_t row) const;
 
  private:
   struct Region {

@@ -12,6 +12,15 @@ bool are_blocks_equal(const uint8_t* first, const uint8_t* second) {
   return first == second || std::memcmp(first, second, kBlockSize) == 0;
 }
 
+// How many of the blocks that agree with a codeword are evidence for it.
+uint32_t count_confirming_blocks(const Layout& layout, const RowEvidence& evidence, BitMask agreeing) {
+  // Stale blocks agree with each other, and so do the zeros of disks that have never got the row.
+  bool counts_doubtful_blocks = agreeing == layout.get_all_members();
+  for (const uint32_t position : agreeing& evidence.doubtful)
+    counts_doubtful_blocks &= !is_all_zero({evidence.blocks[position], kBlockSize});
+  return (counts_doubtful_blocks ? agreeing : agreeing - evidence.doubtful).get_count();
+}
+
 class RowVerifier {
  public:
   RowVerifier(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums, const RowEvidence& evidence)
@@ -76,7 +85,7 @@ class RowVerifier {
     const BitMask rejected = (evidence_.available & data_) - with_candidate_;
     verdict_.corrupt = rejected - evidence_.lost;
     usable_ = usable_ - verdict_.corrupt - (rejected & evidence_.suspect);
-    // No entry confirms a suspect placeholder, but their own entries confirm the blocks that are decoded from it.
+    // A suspect block without an entry may be a source, because their own entries check the decoded blocks.
     for (const uint32_t position : can_restore_lost_blocks(checksums_) ? rejected - verdict_.corrupt : BitMask{}) {
       if (checksums_.entries[position] == kLostEntry) usable_.insert(position);
     }
@@ -113,7 +122,6 @@ class RowVerifier {
     }
     // A keyed hash confirms a block by itself. That recovers a lost block after a write to another one of its row.
     if (matching == decoded || !checksums_.is_unconverted) add_candidates(codeword, matching);
-    if (!checksums_.is_unconverted && !matching.is_empty() && has_values(codeword)) confirmed_codeword_ = codeword;
     return !checksums_.is_unconverted && matching == decoded && agreeing_count > layout_.data_count &&
            with_candidate_.contains_all(get_open_positions());
   }
@@ -157,23 +165,11 @@ class RowVerifier {
     return true;
   }
 
-  bool are_unknown_blocks_discarded() const {
-    for (const uint32_t position : data_ - verdict_.known) {
-      if (checksums_.entries[position] != kLostEntry) return false;
-    }
-    return true;
-  }
-
   // Any k blocks define a codeword, which protects the known blocks and later writes whatever the other blocks are.
   Codeword complete_codeword() {
     const BitMask fixed = verdict_.known | verdict_.contradicted;
     BitMask valid = usable_ - evidence_.suspect - fixed;
     const uint32_t missing_count = layout_.data_count - fixed.get_count();
-    // New placeholders would overwrite the suspect sources of a decoded block, which no member may have stored (A7).
-    if (valid.get_count() < missing_count && confirmed_codeword_ && confirmed_codeword_->agreeing.contains_all(valid) &&
-        has_values(*confirmed_codeword_) && are_unknown_blocks_discarded()) {
-      return *confirmed_codeword_;
-    }
     // A later term may use a discarded row of the table again. It excuses zeros there, but would distrust a member for
     // a block that was decoded from a placeholder (K5).
     const bool is_table_row = checksums_.check == RowCheck::kWriteVersion || checksums_.check == RowCheck::kUnused;
@@ -202,18 +198,13 @@ class RowVerifier {
   BitMask ambiguous_;
   CodewordBuffers values_{};  // One candidate of each block. That of an ambiguous block is not its stored value.
   bool has_passing_codeword_ = false;
-  std::optional<Codeword> confirmed_codeword_;  // One of its decoded blocks matches a keyed entry.
   RowVerdict verdict_;
 };
 
 }  // namespace
 
-uint32_t count_confirming_blocks(const Layout& layout, const RowEvidence& evidence, BitMask agreeing) {
-  // Stale blocks agree with each other, and so do the zeros of disks that have never got the row.
-  bool counts_doubtful_blocks = agreeing == layout.get_all_members();
-  for (const uint32_t position : agreeing& evidence.doubtful)
-    counts_doubtful_blocks &= !is_all_zero({evidence.blocks[position], kBlockSize});
-  return (counts_doubtful_blocks ? agreeing : agreeing - evidence.doubtful).get_count();
+bool has_spare_block(const Layout& layout, const RowEvidence& evidence, const RowVerdict& verdict) {
+  return count_confirming_blocks(layout, evidence, evidence.available - verdict.differing) > layout.data_count;
 }
 
 RowVerdict verify_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,

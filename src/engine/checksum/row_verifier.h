@@ -19,6 +19,7 @@ struct RowVerdict {
   BitMask corrupt;       // Available data blocks that fail their check, and are not lost.
   BitMask differing;     // Available blocks that differ from `codeword`, except the corrupt ones.
   BitMask placeholders;  // Data blocks that are zeros in `codeword`, because fewer than k blocks define it.
+  BitMask replaced;      // Blocks of the members' other disks that the verdict rests on.
   // `codeword` is the stored one although some blocks stay unknown, so it validates the blocks that have returned.
   bool is_codeword_confirmed = false;
   bool is_replicated = false;  // One block gives `codeword`, so no write takes evidence away.
@@ -29,8 +30,8 @@ inline bool can_restore_lost_blocks(const RowChecksums& checksums) {
   return checksums.can_verify() && !checksums.is_unconverted;
 }
 
-// How many of the blocks that agree with a codeword are evidence for it, in a row without entries.
-uint32_t count_confirming_blocks(const Layout& layout, const RowEvidence& evidence, BitMask agreeing);
+// Whether more than k blocks are evidence for the codeword of `verdict`, in a row without entries.
+bool has_spare_block(const Layout& layout, const RowEvidence& evidence, const RowVerdict& verdict);
 
 // Decodes a codeword from each choice of k available blocks. A codeword passes if its data blocks match their entries,
 // and in a row without entries if more than k blocks agree with it or only k exist. The candidates of a data block are

@@ -197,9 +197,7 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slo
 }
 
 Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
-  std::vector<JournalState> stored = space_.get_states();
-  // A crash of an earlier release sets this flag too, so it is read before this recovery can set it.
-  const bool may_follow_earlier_release = space_.get_region_state().has_lost_catalog_record;
+  const std::vector<JournalState> stored = space_.get_states();
   // An extent is used only after a checkpoint has recorded the commit of its allocation (V1).
   if (!stored.empty() && journals.front().state.complete_sequence < stored.front().complete_sequence) {
     space_.set_catalog_record_lost(true);
@@ -209,7 +207,6 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
     const size_t lane_count = std::min<size_t>(1 + foreground_channels_.size(), context_.layout.get_max_lane_count());
     journals.resize(2 * lane_count, {.state = {.term = context_.term, .oldest_term = context_.term}});
   }
-  stored.resize(journals.size());
   std::vector<JournalState> states;
   for (const RecoveredJournal& journal : journals) {
     space_.set_head(states.size(), journal.state.complete_sequence);
@@ -236,10 +233,10 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
     Lane& lane = lanes_.emplace_back(array_, space_, budget_, setup, states[2 * index], states[2 * index + 1]);
     if (index != 0) volume_lanes.push_back({&lane, &resources_.latencies[thread]});
     recoveries.push_back(
-        run_on(lane.get_executor(), lane.recover(std::move(journals[2 * index]), std::move(journals[2 * index + 1]),
-                                                 stored[2 * index + 1], may_follow_earlier_release)));
+        run_on(lane.get_executor(), lane.recover(std::move(journals[2 * index]), std::move(journals[2 * index + 1]))));
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(recoveries)));
+  validity_.convert_legacy_marks();
   // The checkpoint that cuts the catalog's journals also says that its entries are outdated (J16).
   checksum_store_.record_coverage();
   space_.set_states(states);

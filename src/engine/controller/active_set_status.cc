@@ -10,8 +10,7 @@ std::vector<BadBlock> ActiveSet::list_bad_blocks(size_t max_count) const {
   const Layout& layout = context_.layout;
   std::vector<BadBlock> blocks;
   for (const uint32_t member : layout.get_all_members()) {
-    for (const uint64_t row :
-         validity_.list_marks(member, RowMark::kLost, {0, layout.get_row_count()}, max_count - blocks.size())) {
+    for (const uint64_t row : validity_.list_bad_rows(member, {0, layout.get_row_count()}, max_count - blocks.size())) {
       const std::optional<VolumeLocation> location =
           catalog_->locate_address(layout.get_address({row, layout.get_position(row, member)}));
       if (location) blocks.push_back({location->name, location->offset, member});

@@ -327,8 +327,11 @@ Task<Result<std::vector<BadBlock>>> list_failing_blocks(ActivePointer active, si
 
 Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::string volume_name, uint64_t first_row,
                                                   DistrustedBlockChoice distrusted_choice) {
+  const RowRewriter rewrite_rows = [&active, &control = Executor::get_current()](std::vector<RowUpdate> updates) {
+    return run_on(control, active->get_catalog().rewrite_volume_rows(std::move(updates)));
+  };
   if (volume_name.empty())
-    co_return co_await active->get_walker().discard_bad_blocks(first_row, nullptr, distrusted_choice);
+    co_return co_await active->get_walker().discard_bad_blocks(first_row, nullptr, distrusted_choice, rewrite_rows);
   const Result<VolumeInfo> volume = active->get_catalog().get_volume_info(volume_name);
   if (!volume.ok()) co_return volume.status();
   const Walker::RowPredicate is_in_volume = [&](uint64_t row) {
@@ -336,7 +339,7 @@ Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::str
         active->get_catalog().locate_address(active->get_context().layout.get_address({row, 0}));
     return location && location->name == volume->name;
   };
-  co_return co_await active->get_walker().discard_bad_blocks(first_row, is_in_volume, distrusted_choice);
+  co_return co_await active->get_walker().discard_bad_blocks(first_row, is_in_volume, distrusted_choice, rewrite_rows);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "engine/controller/status_report.h"
 #include "engine/controller/stored_checksums.h"
 #include "engine/controller/stored_marks.h"
+#include "engine/format/marker_block.h"
 #include "engine/takeover/takeover.h"
 
 namespace ecvol {
@@ -119,8 +120,9 @@ class RowBuffer {
 
 class RowChecker {
  public:
-  RowChecker(const Layout& layout, const Validity& validity)
+  RowChecker(const Layout& layout, const KeyedHash& hash, const Validity& validity)
       : layout_(layout),
+        hash_(hash),
         validity_(validity),
         code_(layout.data_count, layout.parity_count),
         parity_buffer_(layout.parity_count * kBlockSize) {
@@ -139,9 +141,17 @@ class RowChecker {
     for (const uint32_t position :
          checksums.can_verify() ? find_corrupt_blocks(layout_, checksums, evidence, evidence.available) : BitMask{}) {
       const uint32_t member = layout_.get_member(row, position);
-      if (validity_.has_mark(member, RowMark::kLost, row)) continue;
+      const bool has_entry = checksums.check != RowCheck::kEntries || checksums.entries[position] != kLostEntry;
+      if (validity_.has_mark(member, RowMark::kLost, row) || !has_entry) continue;
       ++report_.corrupt_block_counts[member];
       is_right = false;
+    }
+    // The state log may have dropped the marks of these bad blocks (M8).
+    for (const uint32_t position : layout_.get_data_positions()) {
+      const uint32_t member = layout_.get_member(row, position);
+      const bool is_bad = is_poison_block(hash_, layout_.get_address({row, position}), blocks[position]) ||
+                          (checksums.check == RowCheck::kEntries && checksums.entries[position] == kLostEntry);
+      if (is_bad && validity_.list_bad_rows(member, {row, row + 1}, 1).empty()) ++report_.bad_block_count;
     }
     ++report_.checked_row_count;
     if (!checksums.can_verify() && checksums.check != RowCheck::kUnused) ++report_.unverified_row_count;
@@ -160,6 +170,7 @@ class RowChecker {
   }
 
   const Layout& layout_;
+  const KeyedHash& hash_;
   const Validity& validity_;
   const ErasureCode code_;
   const AlignedBuffer parity_buffer_;
@@ -216,7 +227,8 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
                                    [&](uint64_t row) { return table_buffer.read_row(row); });
   ECVOL_CO_RETURN_IF_ERROR(co_await stored_checksums.load_log(checkpoint.checksums));
   RowBuffer buffer(*members, kCheckRowCount);
-  RowChecker checker(layout, validity);
+  const KeyedHash hash(checkpoint.hash_secret);
+  RowChecker checker(layout, hash, validity);
   for (uint64_t first_row = 0; first_row < layout.get_row_count(); first_row += kCheckRowCount) {
     const RowRange rows{first_row, std::min(layout.get_row_count(), first_row + kCheckRowCount)};
     ECVOL_CO_RETURN_IF_ERROR(co_await buffer.read_rows(rows));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/format/marker_block.h"
 #include "engine/lane/parity_update.h"
 
 namespace ecvol {
@@ -228,6 +229,19 @@ void Destager::publish_batch(const std::shared_ptr<Batch>& batch, bool is_replay
     // Each pass that rejournals the held rows advances the tail.
     return get_time() < std::max(start_time, intent_trim_time_.load()) + context_.timeouts.commit_allowance;
   });
+  if (is_replayed || batch->is_rewritten) list_poison_blocks(*batch);
+}
+
+void Destager::list_poison_blocks(const Batch& batch) {
+  const Layout& layout = context_.layout;
+  for (const RowUpdate& update : batch.updates) {
+    for (const auto& [position, block] : update.blocks) {
+      if (position < layout.data_count &&
+          is_poison_block(context_.hash, layout.get_address({update.row, position}), block.data())) {
+        array_.validity.add_mark(layout.get_member(update.row, position), RowMark::kPoisoned, update.row);
+      }
+    }
+  }
 }
 
 bool Destager::Batch::can_be_trimmed() const {

@@ -28,6 +28,9 @@ class Destager {
   // Publishes the combined effect of the recovered intents before `end_sequence`. The cache has the data records,
   // and `recovered_rows` are what recover_parity() has made of the witnessed rows.
   void replay_rows(LaneReplay replay, std::vector<std::optional<RecoveredRow>> recovered_rows, uint64_t end_sequence);
+  // Commits and publishes rows that the caller has fenced. Each has all its data blocks, and they ascend. The cached
+  // blocks of these rows are newer. Returns false if the journal has no space for the I/O timeout.
+  Task<bool> rewrite_rows(std::vector<RowUpdate> updates);
   void notify_commit();
   // Whether a home writer has just reported a held row. Any thread.
   bool has_held_row() const { return held_write_time_.load() > get_time() - context_.timeouts.supervision_interval; }
@@ -46,6 +49,7 @@ class Destager {
     uint64_t end_sequence = 0;  // Of its intents.
     uint64_t data_bytes = 0;
     uint64_t parity_bytes = 0;
+    bool is_rewritten = false;  // Its rows may have poison.
     std::atomic<bool> is_settled = false;
     // The undetermined rows of its intents that were solved and published later (W4).
     std::vector<std::shared_ptr<Batch>> solved_batches;
@@ -65,6 +69,7 @@ class Destager {
   // Runs on the intent's executor. Returns nothing if the scope stops.
   Task<std::optional<uint64_t>> commit_intent(RecordContent intent, bool is_compaction);
   void publish_batch(const std::shared_ptr<Batch>& batch, bool is_replayed);
+  void list_poison_blocks(const Batch& batch);
   void trim_journals();
   Task<> finish_trim(uint64_t previous_data_tail, std::vector<std::shared_ptr<Batch>> batches);
   Task<> release_batches(std::vector<std::shared_ptr<Batch>> batches);
@@ -82,6 +87,9 @@ class Destager {
   bool can_compact_intents() const;
   // How many rows of a batch fit one intent beside the undetermined rows. Nothing if those alone exceed it.
   std::optional<size_t> count_additional_rows() const;
+
+  // destager_rewrite.cc. Returns the number of leading rows that it has published.
+  Task<size_t> try_rewrite_rows(std::span<RowUpdate> updates);
 
   // destager_held_rows.cc. A held row has a home write to an absent member that may not be omitted (A12).
   void collect_held_rows(const Batch& batch, std::set<uint64_t>& rows) const;
@@ -120,6 +128,7 @@ class Destager {
   std::atomic<bool> has_held_write_ = false;
   std::atomic<TimePoint> held_write_time_ = TimePoint::min();
   std::atomic<TimePoint> intent_trim_time_ = TimePoint::min();  // When `intent_tail_` last advanced.
+  TimePoint rewrite_time_;                                      // When a rewrite last started or made progress.
   size_t running_count_ = 0;
   size_t trim_waiter_count_ = 0;
   bool is_idle_ = false;

@@ -177,6 +177,8 @@ bool Destager::try_publish_solved_row(const WitnessedRow& row, RecoveredRow reco
   batch->updates.push_back(std::move(recovered.update));
   publish_batch(batch, /*is_replayed=*/true);
   array_.undetermined_rows.remove_row(row.update.row);
+  // The recomputation of the checksums may have left its blocks without entries.
+  if (array_.checksums.exists()) array_.verification_queue.add_row(row.update.row);
   return true;
 }
 

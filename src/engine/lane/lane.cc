@@ -4,6 +4,7 @@
 #include <map>
 
 #include "engine/array/row_reader.h"
+#include "engine/format/marker_block.h"
 #include "engine/lane/half_written_row.h"
 #include "engine/lane/parity_update.h"
 
@@ -18,6 +19,10 @@ constexpr size_t kMaxForegroundReadCostWithWrites = 32;
 constexpr size_t kSingleBlockReadAllowance = 96;
 // Above this fraction of max_dirty_bytes in undestageable blocks, the writes of every volume are checked.
 constexpr uint64_t kUndestageableBudgetDivisor = 8;
+
+uint32_t compute_poison_entry(const KeyedHash& hash, uint64_t address) {
+  return compute_entry(hash, address, encode_marker_block(hash, address, MarkerKind::kPoison).data());
+}
 
 }  // namespace
 
@@ -52,8 +57,7 @@ Task<bool> Lane::copy_records(Journal& journal, const RecoveredJournal& recovere
   co_return (co_await journal.commit_record(copies.back(), kOptions)).has_value();
 }
 
-Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents, JournalState stored_intent_state,
-                           bool may_follow_earlier_release) {
+Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents) {
   if (!co_await copy_records(data_journal_, data) ||
       !co_await run_on(intent_journal_.get_executor(), copy_records(intent_journal_, intents))) {
     co_return context_.make_wait_error("the journal");
@@ -68,23 +72,14 @@ Task<Status> Lane::recover(RecoveredJournal data, RecoveredJournal intents, Jour
   Result<LaneReplay> replay = prepare_replay(context_, std::move(data), std::move(intents));
   if (!replay.ok()) co_return replay.status();
   replay_ = *std::move(replay);
-  // An earlier release removed these marks only when it published a replayed row. Its state log may therefore lack that
-  // change for a rejournaled row, and until the tail has passed the records that its recovery copied (J4).
-  const bool has_unrecorded_replay =
-      may_follow_earlier_release &&
-      stored_intent_state.tail < stored_intent_state.start_sequence + context_.layout.segment_block_count;
-  // An intent that is newer than the state log may have placeholders in its parity (A7).
-  // This precedes the recovery's checkpoint, after which every intent counts as older.
-  for (const auto& [row, sequence] : std::exchange(replay_.destage_sequences, {})) {
-    if (sequence >= stored_intent_state.complete_sequence || has_unrecorded_replay ||
-        (may_follow_earlier_release && sequence == 0)) {
-      array_.validity.remove_restorable_marks(row);
-    }
-  }
+  // The intents of earlier releases may have placeholders in their parity (A7).
+  for (const RowUpdate& update : replay_.updates) array_.validity.remove_legacy_marks(update.row);
+  for (const WitnessedRow& row : replay_.witnessed_rows) array_.validity.remove_legacy_marks(row.update.row);
   // Their entries may describe another version. As bad blocks they are not checked, so they still decode the others.
   for (const auto& [row, positions] : replay_.uncertain_positions) {
+    array_.validity.remove_legacy_marks(row);
     for (const uint32_t position : positions)
-      array_.validity.add_mark(context_.layout.get_member(row, position), RowMark::kLost, row);
+      array_.validity.add_mark(context_.layout.get_member(row, position), RowMark::kUnproven, row);
     // The row may be half written, so its parities decode no block that nothing checks.
     RowChecksums checksums;
     if (array_.checksums.find_checksums(row, {}, {}, checksums) || checksums.check != RowCheck::kNone) continue;
@@ -301,16 +296,14 @@ Task<bool> Lane::is_block_given_up(uint64_t address) {
   const auto [row, position] = context_.layout.locate_block(address);
   const uint32_t member = context_.layout.get_member(row, position);
   const Validity& validity = array_.validity;
-  if (!validity.has_mark(member, RowMark::kLost, row) || validity.has_mark(member, RowMark::kContradicted, row) ||
-      can_lost_block_return(array_, row, /*changed=*/{})) {
-    co_return false;
-  }
-  // The state log may have omitted the row's repair marks (M8). The block's entry can confirm it until a discard.
+  if (validity.has_mark(member, RowMark::kPoisoned, row)) co_return true;
   const std::array<uint64_t, 1> rows = {row};
   const std::vector<std::optional<RowChecksums>> results = co_await read_checksums(array_, channels_, rows);
   const std::optional<RowChecksums>& checksums = results.front();
   if (!checksums || checksums->is_loading) co_return false;
-  co_return !checksums->can_verify() || checksums->entries[position] == kLostEntry;
+  if (checksums->can_verify() && checksums->entries[position] != kLostEntry)
+    co_return checksums->entries[position] == compute_poison_entry(context_.hash, address);
+  co_return validity.has_mark(member, RowMark::kUnproven, row) && !can_lost_block_return(array_, row, /*changed=*/{});
 }
 
 Task<std::optional<uint32_t>> Lane::find_block_entry(uint64_t address) {
@@ -320,8 +313,11 @@ Task<std::optional<uint32_t>> Lane::find_block_entry(uint64_t address) {
   const std::array<uint64_t, 1> rows = {row};
   const std::vector<std::optional<RowChecksums>> results = co_await read_checksums(array_, channels_, rows);
   const std::optional<RowChecksums>& checksums = results.front();
-  if (!checksums || !checksums->can_verify() || checksums->is_unconverted || checksums->entries[position] == kLostEntry)
+  if (!checksums || !checksums->can_verify() || checksums->is_unconverted ||
+      checksums->entries[position] == kLostEntry ||
+      checksums->entries[position] == compute_poison_entry(context_.hash, address)) {
     co_return std::nullopt;
+  }
   co_return checksums->entries[position];
 }
 
@@ -329,13 +325,13 @@ Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimeP
   const auto [row, position] = context_.layout.locate_block(address);
   const uint32_t member = context_.layout.get_member(row, position);
   const SessionId session_id = array_.sessions.get_session_id(member);
-  if (cache_.find_block(address) != nullptr || !array_.validity.has_mark(member, RowMark::kLost, row)) {
+  if (cache_.find_block(address) != nullptr || array_.validity.list_bad_rows(member, {row, row + 1}, 1).empty()) {
     co_return make_error(ErrorCode::kNotFound, "the block at array address {} is not bad", address);
   }
-  // The bytes of any other bad block have failed their check, or are a placeholder (A8).
-  const bool has_stored_candidate =
-      (array_.validity.is_codeword_intact(row) || array_.validity.has_mark(member, RowMark::kRestorable, row)) &&
-      array_.validity.is_block_valid(member, row);
+  // The bytes of any other bad block have failed their check, or are poison or a placeholder (A8).
+  const bool has_stored_candidate = array_.validity.has_mark(member, RowMark::kLost, row) &&
+                                    !array_.validity.has_mark(member, RowMark::kUnproven, row) &&
+                                    array_.validity.is_block_valid(member, row);
   if (!array_.validity.has_mark(member, RowMark::kContradicted, row) && !(is_stored && has_stored_candidate)) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,

@@ -37,9 +37,7 @@ class Lane {
   Executor& get_executor() const { return channels_.get_executor(); }
 
   // Makes the recovered records fully redundant (J5), restores the parity that they lack, and keeps them for start().
-  // `stored_intent_state` is that of the loaded checkpoint.
-  Task<Status> recover(RecoveredJournal data, RecoveredJournal intents, JournalState stored_intent_state,
-                       bool may_follow_earlier_release);
+  Task<Status> recover(RecoveredJournal data, RecoveredJournal intents);
   // Replays the records and serves requests. The recovered journal states must be committed.
   void start();
   // After start(): whether the destage waits for repair_half_written_rows(). That call follows the load of the
@@ -63,7 +61,7 @@ class Lane {
   Task<Status> check_destage(std::span<const BlockWrite> writes, TimePoint deadline);
   // Whether a block that a read compares with its parity is verified now, even if it has no entry.
   bool can_verify_blocks() const;
-  // Whether the block is bad, and its row no longer holds a value for it.
+  // Whether the block is poison, or a placeholder of an earlier release.
   Task<bool> is_block_given_up(uint64_t address);
   // The keyed checksum entry of the block's current content, without reading the block. Nothing if it is unknown.
   Task<std::optional<uint32_t>> find_block_entry(uint64_t address);
@@ -82,6 +80,7 @@ class Lane {
   Channels& get_channels() const { return channels_; }
   // The value of a bad block: as its member stores it, or as the other members decode it.
   Task<Result<Block>> read_bad_block(uint64_t address, bool is_stored, TimePoint deadline);
+  Task<bool> rewrite_rows(std::vector<RowUpdate> updates) { return destager_.rewrite_rows(std::move(updates)); }
   // For requests that start on this executor.
   SharedEntry& get_scope_entry() { return scope_entry_; }
   WriteQueue& get_write_queue() { return write_queue_; }

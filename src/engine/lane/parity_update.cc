@@ -136,11 +136,11 @@ void compute_full_row_parity(const Context& context, RowUpdate& update) {
 bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed) {
   const Layout& layout = array.context.layout;
   const BitMask lost = array.get_marked_positions(row, layout.get_data_positions() - changed, RowMark::kLost);
-  return !lost.is_empty() && array.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kFreeing &&
-         (array.validity.is_codeword_intact(row) ||
-          !array.get_marked_positions(row, lost, RowMark::kRestorable).is_empty() ||
-          (array.get_marked_positions(row, lost, RowMark::kDiscarded) != lost &&
-           !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty()));
+  if (lost.is_empty() || array.get_extent_state(row / layout.get_extent_row_count()) == ExtentState::kFreeing)
+    return false;
+  return (array.get_marked_positions(row, lost, RowMark::kUnproven) |
+          array.get_marked_positions(row, lost, RowMark::kContradicted)) != lost ||
+         !array.get_marked_positions(row, layout.get_all_members(), RowMark::kRepairable).is_empty();
 }
 
 std::optional<RowRead> plan_parity_read(const Array& array, uint64_t row, BitMask changed, bool is_parity_distrusted) {
@@ -204,13 +204,18 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
       if (index + 1 < results.size()) results[index + 1].prefetch_blocks(results[index + 1].first_choice);
       RowRead& read = results[index];
       RowUpdate& update = *result_updates[index];
+      const BitMask changed = get_changed_positions(layout, update);
+      // The read may have found a block without an entry.
+      if (can_lost_block_return(array, read.row, changed)) {
+        read.is_successful = false;
+        read.is_damaged = true;
+      }
       if (!read.is_successful) {
         failed_rows.push_back(read.row);
         if (read.is_damaged) damaged_rows.push_back(read.row);
         if (read.is_deferred) deferred_rows.push_back(read.row);
         continue;
       }
-      const BitMask changed = get_changed_positions(layout, update);
       const std::optional<BitMask> parities = omit_unread_parities(array, read, changed);
       if (!parities) {
         reads.push_back(plan_reconstruct_write(layout, read.row, changed));

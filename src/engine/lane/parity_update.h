@@ -19,7 +19,7 @@ struct UnreadRows {
   std::vector<Task<>> deferred_reads;
 };
 
-// A bad block may return with the stored bytes of a suspect block or of an intact row, which the destage would replace.
+// Whether the stored parity or a suspect block may still prove a lost block. The destage would replace those bytes.
 bool can_lost_block_return(const Array& array, uint64_t row, BitMask changed);
 
 // What the destage of the data positions `changed` has to read, so that `row` has k known blocks afterwards (A11).

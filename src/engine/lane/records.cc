@@ -41,7 +41,9 @@ constexpr uint32_t kWitnessBit = kMaxParityCount;
 constexpr uint32_t kDataBit = kWitnessBit + 1;
 // With kWitnessBit: the witnesses hold hashes, and not CRCs.
 constexpr uint32_t kHashBit = kDataBit + 1;
-constexpr BitMask kFlagBits{1U << kWitnessBit | 1U << kDataBit | 1U << kHashBit};
+// With kDataBit: the row is rewritten whole, and this intent has some or all of its data blocks.
+constexpr uint32_t kRewriteBit = kHashBit + 1;
+constexpr BitMask kFlagBits{1U << kWitnessBit | 1U << kDataBit | 1U << kHashBit | 1U << kRewriteBit};
 
 struct IntentDescriptor {
   struct Row {
@@ -185,6 +187,18 @@ RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> r
   return encode_rows(data_sequence, merged_rows, layout, merged_witnesses, undetermined_rows);
 }
 
+RecordContent encode_rewrite_intent(std::span<const RowUpdate> rows, const Layout& layout,
+                                    std::span<const WitnessedRow> undetermined_rows) {
+  RecordContent content = encode_intent(0, rows, layout, {}, undetermined_rows);
+  IntentDescriptor descriptor;
+  ECVOL_CHECK(decode_value(content.descriptor, descriptor));
+  for (IntentDescriptor::Row& row : descriptor.rows) {
+    if (!row.parities.contains(kWitnessBit)) row.parities.insert(kRewriteBit);
+  }
+  content.descriptor = encode_value(descriptor);
+  return content;
+}
+
 Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
   IntentDescriptor descriptor;
   if (!decode_value(content.descriptor, descriptor)) return make_malformed_error("an intent");
@@ -209,6 +223,7 @@ Result<Intent> decode_intent(RecordContent content, const Layout& layout) {
     }
     RowUpdate& update = intent.rows.emplace_back(previous_row += row.row_increment);
     update.is_rejournaled = has_data && !has_witnesses;
+    intent.is_rewrite |= row.parities.contains(kRewriteBit);
     for (const uint32_t position : row.data_positions)
       update.blocks.push_back({position, has_data ? *next_block++ : Block()});
     for (uint32_t parity = 0; parity < layout.parity_count; ++parity) {

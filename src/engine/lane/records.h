@@ -53,6 +53,7 @@ struct Intent {
   // null, and so are the witnessed parities and those of a row with all data positions, which the caller computes.
   std::vector<RowUpdate> rows;
   std::vector<ParityWitness> witnesses;  // Of the rows' witnessed parities, in order.
+  bool is_rewrite = false;               // See encode_rewrite_intent().
 };
 
 // `undetermined_rows` are other rows, in row order, whose replay waits for a member. The payload has their data blocks,
@@ -60,6 +61,9 @@ struct Intent {
 RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
                             std::span<const ParityWitness> witnesses = {},
                             std::span<const WitnessedRow> undetermined_rows = {});
+// `rows` are rejournaled, and have only data blocks. They take effect with the intent that has their last one (A9).
+RecordContent encode_rewrite_intent(std::span<const RowUpdate> rows, const Layout& layout,
+                                    std::span<const WitnessedRow> undetermined_rows);
 Result<Intent> decode_intent(RecordContent content, const Layout& layout);
 
 bool is_full_row(const RowUpdate& update, const Layout& layout);

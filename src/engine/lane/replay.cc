@@ -70,6 +70,23 @@ void merge_update(RowUpdate& merged, RowUpdate update) {
   }
 }
 
+// Leaves only whole rewritten rows in `intent`. `partial_row` has the data blocks of one that continues in a later
+// intent. A row whose first or last part is missing has no home write outstanding.
+void join_rewritten_rows(const Layout& layout, Intent& intent, RowUpdate& partial_row) {
+  for (RowUpdate& update : std::exchange(intent.rows, {})) {
+    if (!update.is_rejournaled) {
+      intent.rows.push_back(std::move(update));
+      continue;
+    }
+    if (update.blocks.front().position == 0) partial_row = {.row = update.row, .is_rejournaled = true};
+    for (PositionBlock& content : update.blocks) {
+      if (update.row == partial_row.row && content.position == partial_row.blocks.size())
+        partial_row.blocks.push_back(std::move(content));
+    }
+    if (is_full_row(partial_row, layout)) intent.rows.push_back(std::exchange(partial_row, {}));
+  }
+}
+
 // A lost intent may have destaged any cached block. A later intent of the block's row has encoded it, so the replay
 // stores it too. Without one, the row's parity is unknown.
 void add_blocks_of_lost_intents(const Layout& layout, const VersionIndex& versions, uint64_t last_lost_sequence,
@@ -125,10 +142,12 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
   absl::btree_map<uint64_t, WitnessedRow> rows;
   std::map<uint64_t, uint64_t> data_sequences;    // Of each row's last intent, if another intent is lost.
   std::map<uint64_t, BitMask> unknown_positions;  // By row: the last intent for these names a lost record.
+  RowUpdate partial_row;
   for (size_t index = 0; index < intents.records.size(); ++index) {
     if (is_lost(intents, intents.state.tail + index)) continue;
     Result<Intent> intent = decode_intent(std::move(intents.records[index]), layout);
     if (!intent.ok()) return intent.status();
+    if (intent->is_rewrite) join_rewritten_rows(layout, *intent, partial_row);
     const auto make_missing_error = [&] {
       return make_error(ErrorCode::kUnavailable,
                         "an intent names data records before {}, and records {} to {} were found",
@@ -142,7 +161,6 @@ Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data,
       WitnessedRow& merged = rows[update.row];
       merged.changed = {};
       merged.intent_sequence = intents.state.tail + index;
-      replay.destage_sequences.emplace_back(update.row, update.is_rejournaled ? 0 : merged.intent_sequence);
       if (!intents.lost_sequences.empty()) data_sequences[update.row] = intent->data_sequence;
       for (auto& [position, block] : update.blocks) {
         if (position >= layout.data_count) continue;

@@ -22,8 +22,6 @@ struct LaneReplay {
   std::map<uint64_t, BitMask> uncertain_positions;
   // For each of those rows, the surviving blocks of its last intent, and of a lost intent that may have followed.
   std::map<uint64_t, std::vector<RowUpdate>> journaled_states;
-  // Each row of each intent, with that intent's sequence, or with 0 if it only rejournals the row.
-  std::vector<std::pair<uint64_t, uint64_t>> destage_sequences;
 };
 
 Result<LaneReplay> prepare_replay(const Context& context, RecoveredJournal data, RecoveredJournal intents);

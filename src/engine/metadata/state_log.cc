@@ -9,20 +9,15 @@ namespace {
 constexpr uint64_t kPartCost = 256 * kKiB;
 constexpr uint64_t kContainerCost = kKiB;
 constexpr uint64_t kGroupCost = 64;
-// A mark that is alone in its part needs a change, and a bitmap with one container.
-constexpr uint64_t kMaxMarkLength = MarkChange::kMaxEncodedSize + 20;
-constexpr MarkChange kOmission{.kind = MarkChange::Kind::kOmission};
+constexpr MarkChange kOmission{.mark = RowMark::kLost, .kind = MarkChange::Kind::kOmission};
+constexpr MarkChange kPlaceholderOmission{.mark = RowMark::kUnproven, .kind = MarkChange::Kind::kOmission};
+// An overflow drops these, in this order. A read finds their blocks again.
+constexpr std::array kDroppableMarks = {RowMark::kPoisoned,     RowMark::kLost,         RowMark::kUnreadable,
+                                        RowMark::kContradicted, RowMark::kLegacyIntact, RowMark::kLegacyRestorable};
 
 // A log starts with the row sets in which format versions 1 and 2 kept their snapshot. Each is an empty list.
 uint64_t get_header_length(const Layout& layout) {
   return layout.get_slot_count() * kRowMarks.size();
-}
-
-// A mark is redundant in the rows that are in all of these sets, unless there is none.
-std::vector<const RowSet*> list_redundancy_conditions(const Validity& validity, uint32_t log_index, RowMark mark) {
-  if (mark == RowMark::kRepairable) return {&validity.get_logged_rows(log_index, RowMark::kUnreadable)};
-  if (mark != RowMark::kLost) return {};
-  return {&validity.get_logged_rows(0, RowMark::kIntact), &validity.get_marked_rows(log_index, RowMark::kRepairable)};
 }
 
 }  // namespace
@@ -36,8 +31,9 @@ SnapshotBuilder::SnapshotBuilder(const Layout& layout, const Validity& validity,
       overflow_handler_(std::move(overflow_handler)),
       dirty_rows_(layout, validity) {
   for (uint32_t log_index = 0; log_index < layout.get_tracked_slot_count(); ++log_index) {
-    for (const RowMark mark : kDamageMarks) sets_.push_back({.log_index = log_index, .mark = mark});
-    for (const RowMark mark : kOptionalMarks) sets_.push_back({.log_index = log_index, .mark = mark});
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kUnproven})
+      sets_.push_back({.log_index = log_index, .mark = mark});
+    for (const RowMark mark : kDroppableMarks) sets_.push_back({.log_index = log_index, .mark = mark});
   }
 }
 
@@ -63,27 +59,6 @@ std::optional<StateLog> SnapshotBuilder::encode_next_part() {
   return std::move(log_);
 }
 
-bool SnapshotBuilder::has_grouped_damage() const {
-  return std::ranges::any_of(sets_, [](const EncodedSet& set) {
-    return set.has_redundant_marks || (set.group_row_count != 0 && set.mark != RowMark::kIntact);
-  });
-}
-
-void SnapshotBuilder::omit_redundant_marks() {
-  shrink_largest_set();
-  std::ranges::find(sets_, RowMark::kIntact, &EncodedSet::mark)->group_row_count = layout_.get_extent_row_count();
-}
-
-uint64_t SnapshotBuilder::count_recordable_rows() {
-  const auto is_widened = [this](const EncodedSet& set) {
-    return set.group_row_count > (set.mark == RowMark::kIntact ? layout_.get_extent_row_count() : 0);
-  };
-  const uint64_t length = get_damage_length() + dirty_rows_.get_min_length();
-  // Without this margin, a discard would take ever smaller steps, and encode a snapshot for each.
-  if (length > max_length_ / 2 || std::ranges::any_of(sets_, is_widened)) return 0;
-  return (max_length_ - length) / ((layout_.data_count + layout_.get_member_count()) * kMaxMarkLength);
-}
-
 uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {
   const RowSet& rows = validity_.get_logged_rows(set.log_index, set.mark);
   const std::vector<uint64_t> next_rows = rows.list_rows({std::exchange(set.next_row, UINT64_MAX), UINT64_MAX}, 1);
@@ -93,7 +68,11 @@ uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {
   uint64_t cost = 0;
   const PortableBitmap bitmap = rows.copy_part(part_index, [&](uint64_t first_row, PortableBitmap::Words& words) {
     cost += kContainerCost;
-    if (omits_redundant_marks_) remove_redundant_marks(set, first_row, words);
+    if (!omits_unreadable_blocks_ || set.mark != RowMark::kRepairable) return;
+    if (const auto unreadable =
+            validity_.get_logged_rows(set.log_index, RowMark::kUnreadable).copy_container(first_row))
+      std::ranges::transform(words, *unreadable, words.begin(),
+                             [](uint64_t word, uint64_t mask) { return word & ~mask; });
   });
   if (bitmap.get_container_count() == 0) return cost;
   set.encoder(MarkChange{static_cast<uint8_t>(set.log_index), set.mark, MarkChange::Kind::kInsertGroups,
@@ -102,27 +81,7 @@ uint64_t SnapshotBuilder::encode_next_bitmap(EncodedSet& set) {
   return cost;
 }
 
-bool SnapshotBuilder::is_mark_redundant(const EncodedSet& set, uint64_t row) const {
-  const std::vector<const RowSet*> conditions = list_redundancy_conditions(validity_, set.log_index, set.mark);
-  return !conditions.empty() &&
-         std::ranges::all_of(conditions, [row](const RowSet* rows) { return rows->contains(row); });
-}
-
-void SnapshotBuilder::remove_redundant_marks(EncodedSet& set, uint64_t first_row, PortableBitmap::Words& words) const {
-  const std::vector<const RowSet*> conditions = list_redundancy_conditions(validity_, set.log_index, set.mark);
-  if (conditions.empty()) return;
-  PortableBitmap::Words redundant = words;
-  for (const RowSet* rows : conditions) {
-    const std::optional<PortableBitmap::Words> condition = rows->copy_container(first_row);
-    if (!condition) return;
-    std::ranges::transform(redundant, *condition, redundant.begin(), std::bit_and());
-  }
-  set.has_redundant_marks |= redundant != PortableBitmap::Words{};
-  std::ranges::transform(words, redundant, words.begin(), std::bit_xor());
-}
-
 uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
-  if (set.mark == RowMark::kIntact) return encode_next_intact_group(set);
   const uint64_t row_count = layout_.get_row_count();
   const uint32_t slot = validity_.find_slot(set.log_index, set.mark);
   const std::vector<uint64_t> rows = validity_.list_marks(slot, set.mark, {set.next_row, row_count}, 1);
@@ -131,21 +90,22 @@ uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
     set.next_row = UINT64_MAX;
     return kGroupCost;
   }
-  if (omits_redundant_marks_ && is_mark_redundant(set, rows.front())) {
-    set.has_redundant_marks = true;
+  if (omits_unreadable_blocks_ && set.mark == RowMark::kRepairable &&
+      validity_.has_mark(slot, RowMark::kUnreadable, rows.front())) {
     set.next_row = rows.front() + 1;
     return kGroupCost;
   }
   // The catalog is loaded without the checksums, and nothing checks a disk that is no member.
-  const uint64_t first_checked_row = has_checksums_ && slot < layout_.get_member_count()
-                                         ? layout_.get_first_volume_extent() * layout_.get_extent_row_count()
-                                         : row_count;
+  const uint64_t first_checked_row =
+      has_checksums_ && set.mark == RowMark::kRepairable && slot < layout_.get_member_count()
+          ? layout_.get_first_volume_extent() * layout_.get_extent_row_count()
+          : row_count;
   const bool is_checked = rows.front() >= first_checked_row;
   const uint64_t begin = rows.front() / set.group_row_count * set.group_row_count;
   const RowRange group{std::max(begin, is_checked ? first_checked_row : 0),
                        std::min(begin + set.group_row_count, is_checked ? row_count : first_checked_row)};
   set.next_row = group.end;
-  if (is_checked && !validity_.is_fully_marked(slot, set.mark, group)) {
+  if (is_checked && validity_.count_marks(slot, set.mark, group) < group.get_count()) {
     set.has_omitted_marks = true;
     return kGroupCost;
   }
@@ -157,80 +117,50 @@ uint64_t SnapshotBuilder::encode_next_group(EncodedSet& set) {
   return kGroupCost;
 }
 
-// The mark means nothing in a row without lost blocks, and a lost block of a row without it may never return (A7).
-uint64_t SnapshotBuilder::encode_next_intact_group(EncodedSet& set) {
-  const uint64_t row_count = layout_.get_row_count();
-  uint64_t lost_row = row_count;
-  for (const uint32_t member : layout_.get_all_members()) {
-    for (const uint64_t row : validity_.list_marks(member, RowMark::kLost, {set.next_row, lost_row}, 1)) lost_row = row;
-  }
-  if (lost_row == row_count) {
-    set.open_range.end = row_count;
-    encode_open_range(set);
-    set.next_row = UINT64_MAX;
-    return kGroupCost;
-  }
-  // A large group is examined one extent at a time.
-  const RowRange rows{lost_row, std::min(row_count, round_up(lost_row + 1, layout_.get_extent_row_count()))};
-  set.next_row = rows.end;
-  uint64_t cost = layout_.get_member_count() * kGroupCost;
-  if (validity_.count_marks(0, RowMark::kIntact, rows) == rows.get_count()) return cost;
-  for (const uint32_t member : layout_.get_all_members()) {
-    const std::vector<uint64_t> lost_rows = validity_.list_marks(member, RowMark::kLost, rows, SIZE_MAX);
-    cost += lost_rows.size();
-    if (std::ranges::all_of(lost_rows, [this](uint64_t row) { return validity_.is_codeword_intact(row); })) continue;
-    const uint64_t begin = lost_row / set.group_row_count * set.group_row_count;
-    set.open_range.end = begin;
-    encode_open_range(set);
-    set.open_range.begin = set.next_row = std::min(row_count, begin + set.group_row_count);
-    break;
-  }
-  return cost;
-}
-
 void SnapshotBuilder::encode_open_range(EncodedSet& set) {
   const RowRange range = set.open_range;
   // Only data blocks can be lost.
-  const auto kind = set.mark == RowMark::kLost ? MarkChange::Kind::kInsertData : MarkChange::Kind::kInsert;
+  const auto kind = set.mark == RowMark::kUnproven ? MarkChange::Kind::kInsertData : MarkChange::Kind::kInsert;
   if (range.get_count() != 0)
     set.encoder(MarkChange{static_cast<uint8_t>(set.log_index), set.mark, kind, range.begin, range.get_count()});
 }
 
 uint64_t SnapshotBuilder::get_damage_length() {
-  uint64_t length = get_header_length(layout_) + encode_value(kOmission).size();
+  uint64_t length = get_header_length(layout_) + 2 * encode_value(kOmission).size();
   for (EncodedSet& set : sets_) length += set.encoder.get_bytes().size();
   return length;
 }
 
-bool SnapshotBuilder::shrink_largest_set() {
-  const auto drop_sets = [this](RowMark mark) {
-    return std::erase_if(sets_, [mark](const EncodedSet& set) { return set.mark == mark; }) != 0;
-  };
-  // A repeated discard restores these marks. Without checksums, the same step omits the redundant marks.
-  if (drop_sets(RowMark::kDiscarded) && has_checksums_) return true;
-  if (drop_sets(RowMark::kUnreadable)) {
+void SnapshotBuilder::report_overflow(const EncodedSet& set) {
+  if (!std::exchange(has_reduced_damage_, true))
+    overflow_handler_(validity_.find_slot(set.log_index, set.mark), set.mark);
+}
+
+bool SnapshotBuilder::drop_marks(RowMark mark) {
+  bool has_marks = false;
+  for (EncodedSet& set : sets_) {
+    if (set.mark != mark || set.encoder.get_bytes().empty()) continue;
+    has_marks = true;
+    report_overflow(set);
+  }
+  std::erase_if(sets_, [mark](const EncodedSet& set) { return set.mark == mark; });
+  if (has_marks && mark == RowMark::kUnreadable && !has_checksums_) {
     // Without kUnreadable, a repair mark would say that the block may be stale.
-    omits_redundant_marks_ = !has_checksums_;
-    for (EncodedSet& set : sets_) {
-      if (omits_redundant_marks_) set = {.log_index = set.log_index, .mark = set.mark};
-    }
-    return true;
+    omits_unreadable_blocks_ = true;
+    for (EncodedSet& set : sets_) set = {.log_index = set.log_index, .mark = set.mark};
   }
-  EncodedSet& intact_rows = *std::ranges::find(sets_, RowMark::kIntact, &EncodedSet::mark);
-  if (intact_rows.group_row_count == 0 && validity_.count_bad_blocks() != 0) {
-    intact_rows = {.mark = RowMark::kIntact, .group_row_count = layout_.get_extent_row_count()};
-    return true;
-  }
-  // The next step would widen these marks to placeholders.
-  if (drop_sets(RowMark::kRestorable)) return true;
+  return has_marks;
+}
+
+bool SnapshotBuilder::shrink_largest_set() {
+  if (std::ranges::any_of(kDroppableMarks, [this](RowMark mark) { return drop_marks(mark); })) return true;
   EncodedSet* largest = nullptr;
   for (EncodedSet& set : sets_) {
     if (set.encoder.get_bytes().empty() || set.group_row_count >= layout_.get_row_count()) continue;
     if (largest == nullptr || set.encoder.get_bytes().size() > largest->encoder.get_bytes().size()) largest = &set;
   }
   if (largest == nullptr) return false;
-  if (largest->group_row_count == 0)
-    overflow_handler_(validity_.find_slot(largest->log_index, largest->mark), largest->mark);
+  report_overflow(*largest);
   // An extent belongs to one volume, so the first step affects no other.
   *largest = {.log_index = largest->log_index,
               .mark = largest->mark,
@@ -245,10 +175,8 @@ StateLog SnapshotBuilder::concatenate_sets() {
   log.append_bytes(std::vector<uint8_t>(get_header_length(layout_)));
   for (EncodedSet& set : sets_) log.append_bytes(set.encoder.get_bytes());
   log.has_omitted_marks = std::ranges::any_of(sets_, &EncodedSet::has_omitted_marks);
-  const auto reduced_set = std::ranges::find_if(sets_, &EncodedSet::has_redundant_marks);
-  if (reduced_set != sets_.end())
-    overflow_handler_(validity_.find_slot(reduced_set->log_index, reduced_set->mark), reduced_set->mark);
-  if (log.has_omitted_marks || reduced_set != sets_.end()) log.append_bytes(encode_value(kOmission));
+  if (has_reduced_damage_) log.append_bytes(encode_value(kOmission));
+  if (validity_.has_unmarked_placeholders()) log.append_bytes(encode_value(kPlaceholderOmission));
   return log;
 }
 

@@ -32,13 +32,10 @@ struct StateLog {
 // Encodes the marks in short steps, between which they may change. The result is exact once every change since the
 // builder's construction has been appended, because a change sets its rows regardless of their previous state.
 //
-// The result always fits `max_length`, if that is at least 3 KiB. For that, the builder widens the dirty rows (M12),
-// and records damage in whole groups of rows (M8), both in the log only. With `has_checksums` it omits a group that is
-// only partly damaged, because the checksums find that damage again, and it keeps up to half of the length for the
-// dirty rows. Otherwise it widens the damage marks to the group, and only if they alone exceed the length. Before
-// that, it omits the redundant marks, and records every row as intact, except in the groups that have a lost block in a
-// row that is not. A mark is redundant if a read finds it again without a checksum: the repair mark of an unreadable
-// block, and the lost mark of a block that has a repair mark in an intact row.
+// The result always fits `max_length`, if that is at least 3 KiB. For that, the builder widens the dirty rows (M12), in
+// the log only. With `has_checksums` it keeps up to half of the length for them. If the damage exceeds the rest, it
+// drops the marks that a read finds again, and then records the others in whole groups of rows (M8). With
+// `has_checksums` it omits the repair marks of a group that is only partly damaged, and otherwise it widens them.
 class SnapshotBuilder {
  public:
   using DamageOverflowHandler = std::function<void(uint32_t slot, RowMark mark)>;
@@ -48,11 +45,7 @@ class SnapshotBuilder {
 
   // Works for a few milliseconds. Returns the snapshot when it is complete.
   std::optional<StateLog> encode_next_part();
-  bool has_grouped_damage() const;
-  // Precedes the first part. The snapshot is then as short as it can be without a widening.
-  void omit_redundant_marks();
-  // Follows the last part. The number of further rows in which every block can get damage marks without a widening.
-  uint64_t count_recordable_rows();
+  bool has_grouped_damage() const { return has_reduced_damage_; }
   // Is 1 if the dirty rows are exact.
   uint64_t get_dirty_group_row_count() const { return dirty_rows_.get_max_group_row_count(); }
 
@@ -64,22 +57,20 @@ class SnapshotBuilder {
     uint64_t group_row_count = 0;  // Zero selects bitmaps, and any other value ranges.
     uint64_t next_row = 0;
     bool has_omitted_marks = false;
-    bool has_redundant_marks = false;  // They are omitted too.
-    RowRange open_range;               // The latest consecutive groups with a mark, which are not yet encoded.
+    RowRange open_range;  // The latest consecutive groups with a mark, which are not yet encoded.
     Encoder encoder;
   };
 
-  // These three return the cost of their step.
-  uint64_t encode_next_intact_group(EncodedSet& set);
+  // These two return the cost of their step.
   uint64_t encode_next_bitmap(EncodedSet& set);
   uint64_t encode_next_group(EncodedSet& set);
-  bool is_mark_redundant(const EncodedSet& set, uint64_t row) const;
-  // The same for a container of a bitmap.
-  void remove_redundant_marks(EncodedSet& set, uint64_t first_row, PortableBitmap::Words& words) const;
   void encode_open_range(EncodedSet& set);
   uint64_t get_damage_length();
+  // Returns false if no set had `mark`.
+  bool drop_marks(RowMark mark);
   // Returns false if every set is one change.
   bool shrink_largest_set();
+  void report_overflow(const EncodedSet& set);
   StateLog concatenate_sets();
 
   const Layout& layout_;
@@ -87,7 +78,8 @@ class SnapshotBuilder {
   const uint64_t max_length_;
   const bool has_checksums_;
   const DamageOverflowHandler overflow_handler_;
-  bool omits_redundant_marks_ = false;
+  bool has_reduced_damage_ = false;
+  bool omits_unreadable_blocks_ = false;
   std::vector<EncodedSet> sets_;
   DirtyRowEncoder dirty_rows_;
   std::optional<StateLog> log_;  // Exists once the damage is encoded.

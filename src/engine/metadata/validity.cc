@@ -8,6 +8,16 @@ namespace {
 constexpr std::array kInvalidMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted};
 // These marks describe a disk, and move with it between slots.
 constexpr std::array kDiskMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kUnreadable};
+constexpr std::array kLegacyMarks = {RowMark::kLegacyIntact, RowMark::kLegacyDiscarded, RowMark::kLegacyRestorable};
+
+// `visit` may remove its row.
+void visit_marked_rows(const RowSet& rows, const auto& visit) {
+  constexpr size_t kMaxListedRowCount = 4096;
+  for (std::vector<uint64_t> listed = rows.list_rows({0, UINT64_MAX}, kMaxListedRowCount); !listed.empty();
+       listed = rows.list_rows({listed.back() + 1, UINT64_MAX}, kMaxListedRowCount)) {
+    std::ranges::for_each(listed, visit);
+  }
+}
 
 void assign_bit(std::atomic<uint64_t>& bits, uint32_t index, bool value) {
   const uint64_t bit = BitMask::make_single(index).bits;
@@ -69,7 +79,8 @@ uint64_t Validity::count_current_rows(uint32_t slot) const {
 
 uint64_t Validity::count_bad_blocks() const {
   uint64_t count = 0;
-  for (const uint32_t member : layout_.get_all_members()) count += count_marks(member, RowMark::kLost);
+  for (const uint32_t member : layout_.get_all_members())
+    count += count_marks(member, RowMark::kLost) + count_marks(member, RowMark::kPoisoned);
   return count;
 }
 
@@ -77,35 +88,52 @@ std::vector<uint64_t> Validity::list_marks(uint32_t slot, RowMark mark, RowRange
   return get_mark_set(slot, mark).rows.list_rows(range, max_count);
 }
 
-void Validity::set_codeword_intact(uint64_t row, bool is_intact) {
-  if (is_codeword_intact(row) == is_intact) return;
-  const std::lock_guard lock(mutex_);
-  change_marks(0, RowMark::kIntact, {row, row + 1}, is_intact);
-  for (const uint32_t member : is_intact ? BitMask{} : layout_.get_all_members())
-    repeat_mark(member, RowMark::kLost, row);
+std::vector<uint64_t> Validity::list_bad_rows(uint32_t member, RowRange range, size_t max_count) const {
+  std::vector<uint64_t> rows;
+  std::ranges::set_union(list_marks(member, RowMark::kLost, range, max_count),
+                         list_marks(member, RowMark::kPoisoned, range, max_count), std::back_inserter(rows));
+  rows.resize(std::min(rows.size(), max_count));
+  return rows;
 }
 
-bool Validity::has_restorable_marks(uint64_t row) const {
+bool Validity::has_true_codeword(uint64_t row) const {
   for (const uint32_t member : layout_.get_all_members()) {
-    if (has_mark(member, RowMark::kRestorable, row)) return true;
+    if (has_mark(member, RowMark::kUnproven, row) || has_mark(member, RowMark::kContradicted, row)) return false;
   }
-  return is_codeword_intact(row);
+  return true;
 }
 
-void Validity::remove_restorable_marks(uint64_t row) {
-  if (!has_restorable_marks(row)) return;
-  set_codeword_intact(row, false);
-  for (const uint32_t member : layout_.get_all_members()) remove_mark(member, RowMark::kRestorable, row);
+void Validity::remove_legacy_marks(uint64_t row) {
+  for (const uint32_t member : layout_.get_all_members()) {
+    for (const RowMark mark : kLegacyMarks) {
+      if (has_mark(member, mark, row)) remove_mark(member, mark, row);
+    }
+  }
+}
+
+void Validity::convert_legacy_marks() {
+  const std::lock_guard lock(mutex_);
+  const RowRange all_rows{0, layout_.get_row_count()};
+  for (const uint32_t member : layout_.get_all_members()) {
+    visit_marked_rows(get_marked_rows(member, RowMark::kUnproven), [&](uint64_t row) {
+      if (has_mark(0, RowMark::kLegacyIntact, row) || has_mark(member, RowMark::kLegacyRestorable, row) ||
+          has_mark(member, RowMark::kContradicted, row)) {
+        change_marks(member, RowMark::kUnproven, {row, row + 1}, false);
+        repeat_mark(member, RowMark::kLost, row);
+      }
+    });
+  }
+  for (const uint32_t member : layout_.get_all_members()) {
+    for (const RowMark mark : kLegacyMarks) change_marks(member, mark, all_rows, false);
+  }
 }
 
 void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   const std::lock_guard lock(mutex_);
-  // The state log may record the row as intact although it is not marked in memory.
-  if (mark == RowMark::kLost && !is_codeword_intact(row))
-    record_change(get_mark_set(0, RowMark::kIntact), RowMark::kIntact, {row, row + 1}, false);
-  if (mark == RowMark::kLost && !has_mark(slot, mark, row))
-    change_marks(slot, RowMark::kDiscarded, {row, row + 1}, false);
-  if (mark == RowMark::kLost) change_marks(slot, RowMark::kRestorable, {row, row + 1}, false);
+  if (mark == RowMark::kUnproven) change_marks(slot, RowMark::kLost, {row, row + 1}, true);
+  if (mark == RowMark::kLost || mark == RowMark::kUnproven)
+    change_marks(slot, RowMark::kPoisoned, {row, row + 1}, false);
+  if (mark == RowMark::kPoisoned) change_marks(slot, RowMark::kLost, {row, row + 1}, false);
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
   if (mark == RowMark::kUnreadable) {
     if (is_block_valid(slot, row) && !has_mark(slot, RowMark::kLost, row))
@@ -372,22 +400,13 @@ void Validity::change_marks(uint32_t slot, RowMark mark, RowRange range, bool is
   if (was_empty || rows.is_empty()) update_summary(slot);
   if (is_insertion) return;
   if (mark == RowMark::kRepairable) change_marks(slot, RowMark::kUnreadable, range, false);
-  if (mark == RowMark::kLost) remove_unused_row_marks(slot, range);
+  if (mark == RowMark::kLost) change_marks(slot, RowMark::kUnproven, range, false);
   if (mark == RowMark::kUnreadable) repeat_mark(slot, RowMark::kRepairable, range.begin);
 }
 
 // The state log may have omitted the mark while it was redundant (M8).
 void Validity::repeat_mark(uint32_t slot, RowMark mark, uint64_t row) {
   if (has_mark(slot, mark, row)) record_change(get_mark_set(slot, mark), mark, {row, row + 1}, true);
-}
-
-void Validity::remove_unused_row_marks(uint32_t slot, RowRange range) {
-  for (const RowMark mark : {RowMark::kDiscarded, RowMark::kRestorable}) change_marks(slot, mark, range, false);
-  for (const uint64_t row : list_marks(0, RowMark::kIntact, range, SIZE_MAX)) {
-    bool has_lost_block = false;
-    for (const uint32_t member : layout_.get_all_members()) has_lost_block |= has_mark(member, RowMark::kLost, row);
-    if (!has_lost_block) change_marks(0, RowMark::kIntact, {row, row + 1}, false);
-  }
 }
 
 void Validity::update_summary(uint32_t slot) {
@@ -433,13 +452,6 @@ uint32_t Validity::find_slot(uint32_t log_index, RowMark mark) const {
   return slot;
 }
 
-bool Validity::is_fully_marked(uint32_t slot, RowMark mark, RowRange range) const {
-  uint64_t row_count = mark == RowMark::kLost ? 0 : range.get_count();
-  if (mark == RowMark::kLost)
-    visit_data_rows(layout_, slot, range, [&](RowRange rows) { row_count += rows.get_count(); });
-  return count_marks(slot, mark, range) >= row_count;
-}
-
 uint64_t Validity::count_damage_marks() const {
   uint64_t count = 0;
   for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {
@@ -479,7 +491,8 @@ bool Validity::decode_change(Decoder& decoder) {
       visit_data_rows(layout_, change.log_index, range, [&](RowRange data_rows) { rows.insert_range(data_rows); });
       return true;
     case MarkChange::Kind::kOmission:
-      has_omitted_marks_ = true;
+      has_omitted_marks_ |= change.mark != RowMark::kUnproven;
+      has_unmarked_placeholders_ |= change.mark != RowMark::kLost;
       return true;
     default:
       return false;
@@ -500,6 +513,13 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
   }
   while (decoder.is_ok() && !decoder.is_at_end()) {
     if (!decode_change(decoder)) return false;
+  }
+  // Without checksums, an earlier release omitted no mark of a placeholder.
+  has_unmarked_placeholders_ &= checkpoint.checksums.geometry.exists();
+  for (const uint32_t member : layout_.get_all_members()) {
+    RowSet& lost_rows = get_mark_set(member, RowMark::kLost).rows;
+    for (const RowMark mark : {RowMark::kUnproven, RowMark::kContradicted})
+      visit_marked_rows(get_marked_rows(member, mark), [&](uint64_t row) { lost_rows.insert_range({row, row + 1}); });
   }
   assign_log_indexes(checkpoint.log_indexes);
   for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {

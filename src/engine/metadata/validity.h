@@ -12,29 +12,35 @@
 
 namespace ecvol {
 
+// The values are those of the state log.
 enum class RowMark : uint8_t {
   kDirty,         // The disk missed a write. Invalid until catch-up.
   kRepairable,    // Unreadable, wrong, or not written because its row is undecodable. Invalid until it is repaired.
-  kContradicted,  // The syndrome points at this data block. Invalid, and not repaired without the operator.
-  kLost,  // The data block's value is unknown, so tenants get an error. Its bytes may be a valid part of the codeword.
-  // These two let a loss be undone without checksum entries (A7), so omitting them is always safe.
+  kContradicted,  // The syndrome points at this lost block. Invalid, and not repaired without the operator.
+  // The codeword may have a wrong value for this lost block, so only its entry proves it. That is a placeholder of an
+  // earlier release, a block of a record that the operator has given up, or a whole stale codeword.
+  kUnproven,
   kUnreadable,  // The block is repairable only for a media error. It was valid and not lost, and has failed no check.
-  kIntact,      // On slot 0, for the whole row: it has lost blocks, and no placeholder has entered its codeword.
-  // These two describe a lost block, and end with its lost mark. Omitting them is safe too.
-  kDiscarded,   // The operator has given it up.
-  kRestorable,  // Its row is not intact, but the codeword has its value and no placeholder for it.
+  // Format versions 3 and 4 stored kLost as kUnproven, and exempted a row or a block with the first and the third.
+  kLegacyIntact,
+  kLegacyDiscarded,
+  kLegacyRestorable,
+  // These two list the bad blocks. A read or a scrub finds them again, so the state log may drop them (M8).
+  kLost,      // The row could not prove the data block when it was last read.
+  kPoisoned,  // The block is poison. It is not lost, and no rule depends on this mark.
 };
-inline constexpr size_t kRowMarkCount = 8;
-inline constexpr std::array kOptionalMarks = {RowMark::kUnreadable, RowMark::kIntact, RowMark::kDiscarded,
-                                              RowMark::kRestorable};
-inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
+inline constexpr size_t kRowMarkCount = 10;
+// The marks of format versions 1 and 2.
+inline constexpr std::array kRowMarks = {RowMark::kDirty, RowMark::kRepairable, RowMark::kContradicted,
+                                         RowMark::kUnproven};
 // These make a block invalid although its disk has missed no write.
 inline constexpr std::initializer_list<RowMark> kDefectMarks = {RowMark::kRepairable, RowMark::kContradicted};
-inline constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost};
+inline constexpr std::array kDamageMarks = {RowMark::kRepairable, RowMark::kContradicted, RowMark::kLost,
+                                            RowMark::kPoisoned};
 
 // An entry of the state log.
 struct MarkChange {
-  // kInsertData skips the rows in which the slot holds parity. kOmission says that the snapshot lacks some such marks.
+  // kInsertData skips the rows in which the slot holds parity. kOmission says that the snapshot lacks some marks.
   // kInsertGroups is followed by a bitmap of groups, each of `row_count` rows.
   enum class Kind : uint8_t { kErase, kInsert, kInsertData, kOmission, kInsertGroups };
   static constexpr uint64_t kMaxEncodedSize = 17;
@@ -67,6 +73,8 @@ class Validity {
   uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
   uint64_t count_bad_blocks() const;
   std::vector<uint64_t> list_marks(uint32_t slot, RowMark mark, RowRange range, size_t max_count) const;
+  // The first rows of `range` in which the block of `member` is lost or poison.
+  std::vector<uint64_t> list_bad_rows(uint32_t member, RowRange range, size_t max_count) const;
   uint64_t get_cursor(uint32_t slot) const { return slots_[slot].cursor.load(); }
   bool has_tracking_slot(uint32_t member) const { return slots_[member].tracking_slots != 0; }
   // The rows behind the cursor that are not dirty.
@@ -74,12 +82,13 @@ class Validity {
   // Changes when the slot's content is declared unknown, which voids repairs in progress.
   uint64_t get_generation(uint32_t slot) const { return slots_[slot].generation.load(); }
 
-  bool is_codeword_intact(uint64_t row) const { return has_mark(0, RowMark::kIntact, row); }
-  void set_codeword_intact(uint64_t row, bool is_intact);
-  // Whether `row` has kIntact or kRestorable, so that its parity can confirm a lost block.
-  bool has_restorable_marks(uint64_t row) const;
-  // Removes kIntact and kRestorable from `row`.
-  void remove_restorable_marks(uint64_t row);
+  // Whether no block of `row` is unproven or contradicted.
+  bool has_true_codeword(uint64_t row) const;
+  // Keeps the lost blocks of `row` unproven in convert_legacy_marks().
+  void remove_legacy_marks(uint64_t row);
+  // Removes kUnproven from the blocks that an earlier release has exempted, and then all legacy marks.
+  void convert_legacy_marks();
+  // kUnproven adds kLost, and ends with it. kLost and kPoisoned replace each other.
   // kUnreadable adds kRepairable, and itself if the block is valid and not lost. kRepairable removes kUnreadable.
   void add_mark(uint32_t slot, RowMark mark, uint64_t row);
   void remove_mark(uint32_t slot, RowMark mark, uint64_t row);
@@ -136,9 +145,9 @@ class Validity {
   void set_invalidatable(uint32_t slot);
   // Forbids omissions if the slot has missed no write.
   bool try_finish_sync(uint32_t slot);
-  // Starts again from `cursor`, with no marks but kLost and kContradicted.
+  // Starts again from `cursor`, with no marks but those of bad blocks.
   void reset_slot(uint32_t slot, uint64_t cursor);
-  // Swaps the cursors and the invalid rows of two slots without a session. kLost, kContradicted and the distrust stay
+  // Swaps the cursors and the invalid rows of two slots without a session. The bad blocks and the distrust stay
   // with each slot. If `first_slot` was a tracking slot, `second_slot` is one afterwards.
   void exchange_disks(uint32_t first_slot, uint32_t second_slot);
   // From now on, each write to `member` makes its rows dirty in `tracking_slot`, whose disk does not get it (M13).
@@ -153,14 +162,14 @@ class Validity {
   const RowSet& get_logged_rows(uint32_t log_index, RowMark mark) const;
   const RowSet& get_marked_rows(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows; }
   uint32_t find_slot(uint32_t log_index, RowMark mark) const;
-  // Whether every row of `range` has the mark, as far as it can: only data blocks can be lost.
-  bool is_fully_marked(uint32_t slot, RowMark mark, RowRange range) const;
   // Counts every mark but kDirty.
   uint64_t count_damage_marks() const;
   // Loads the cursors, and a log that starts with a snapshot. An empty log has no marks.
   [[nodiscard]] bool decode_state(const Checkpoint& checkpoint, Bytes log);
   // Whether the decoded log lacked damage marks, which a scrub then has to find again.
   bool has_omitted_marks() const { return has_omitted_marks_; }
+  // Whether the log of an earlier release has lacked marks, so that any block without an entry may be a placeholder.
+  bool has_unmarked_placeholders() const { return has_unmarked_placeholders_; }
 
  private:
   struct alignas(64) MarkSet {
@@ -189,11 +198,10 @@ class Validity {
   uint32_t get_tracking_bit(uint32_t slot) const { return slot - layout_.get_incoming_slot(); }
   void assign_log_indexes(std::span<const uint8_t> log_indexes);
   [[nodiscard]] bool decode_change(Decoder& decoder);
-  // The mutex is held for these nine.
+  // The mutex is held for these.
   static void record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion);
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
   void repeat_mark(uint32_t slot, RowMark mark, uint64_t row);
-  void remove_unused_row_marks(uint32_t slot, RowRange range);
   void mark_dirty(uint32_t slot, RowRange range);
   void track_write(uint32_t slot, RowRange range);
   bool is_last_redundancy(uint32_t member, uint64_t row) const;
@@ -206,6 +214,7 @@ class Validity {
   std::atomic<uint64_t> partly_invalid_members_ = 0;
   std::atomic<uint64_t> distrusted_members_ = 0;
   bool has_omitted_marks_ = false;
+  bool has_unmarked_placeholders_ = false;
   alignas(64) std::mutex mutex_;  // Serializes the changes.
   uint64_t scrub_cursor_ = 0;
 };

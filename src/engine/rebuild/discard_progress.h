@@ -3,10 +3,9 @@
 
 #include <cstdint>
 
-namespace ecvol {
+#include "engine/checksum/row_decision.h"
 
-// What a discard does with the unverifiable blocks that depend on a distrusted member (K5).
-enum class DistrustedBlockChoice : uint8_t { kKeep, kBelieve, kDiscard };
+namespace ecvol {
 
 struct DiscardProgress {
   uint64_t discarded_row_count = 0;

@@ -1,24 +1,10 @@
 // The operator's discard of bad blocks: the only walk that gives up unknown blocks of a volume's rows (A7).
 #include <algorithm>
 
-#include "engine/format/metadata_layout.h"
-#include "engine/metadata/state_log.h"
 #include "engine/rebuild/walker.h"
 
 namespace ecvol {
 namespace {
-
-// Without a checksum, only its lost mark tells a placeholder from data. A full state log would widen those marks to
-// intact blocks, which the operator has not given up (M8).
-Task<int64_t> count_recordable_rows(Array& array) {
-  if (array.checksums.exists() && array.checksums.get_coverage().uncovered_rows.get_count() == 0) co_return INT64_MAX;
-  const Layout& layout = array.context.layout;
-  SnapshotBuilder builder(layout, array.validity, get_max_snapshot_length(get_state_log_capacity(layout)),
-                          /*has_checksums=*/false, [](uint32_t, RowMark) {});
-  builder.omit_redundant_marks();
-  while (!builder.encode_next_part()) co_await yield_execution();
-  co_return static_cast<int64_t>(builder.count_recordable_rows());
-}
 
 // `is_selected` has the same result for all rows of an extent.
 bool has_selected_unverifiable_row(const Array& array, const Walker::RowPredicate& is_selected) {
@@ -26,7 +12,7 @@ bool has_selected_unverifiable_row(const Array& array, const Walker::RowPredicat
   const ChecksumTable& table = array.checksums;
   if (!table.exists() || array.sessions.get_lost_members().get_count() < layout.parity_count) return false;
   const ChecksumTable::Coverage coverage = table.get_coverage();
-  if (!coverage.was_damaged || table.is_belief_accepted(coverage.uncovered_rows.begin)) return false;
+  if (!coverage.was_damaged || table.are_unverified_reads_allowed(coverage.uncovered_rows.begin)) return false;
   const auto has_selected_row = [&](RowRange uncovered_rows) {
     const RowRange rows = coverage.get_damaged_part(uncovered_rows);
     for (uint64_t row = rows.begin; row < rows.end; row = round_up(row + 1, layout.get_extent_row_count())) {
@@ -36,6 +22,19 @@ bool has_selected_unverifiable_row(const Array& array, const Walker::RowPredicat
   };
   return has_selected_row(coverage.uncovered_rows) ||
          std::ranges::any_of(coverage.later_uncovered_rows, has_selected_row);
+}
+
+// A block that only the operator's consent has restored needs its entry after a crash.
+Task<bool> wait_for_logged_entries(Array& array) {
+  ChecksumQueue& queue = array.checksum_queue;
+  if (!array.checksums.exists()) co_return true;
+  const auto is_logged = std::make_shared<std::atomic<bool>>(false);
+  queue.append_records({}, [is_logged, &queue] {
+    *is_logged = true;
+    queue.changed.notify_all();
+  });
+  co_return co_await array.context.scope.wait_until(
+      queue.changed, [&] { return is_logged->load(); }, array.context.get_io_deadline());
 }
 
 }  // namespace
@@ -57,7 +56,8 @@ bool Walker::has_unverifiable_rows() const {
 }
 
 Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, RowPredicate selection,
-                                                         DistrustedBlockChoice distrusted_choice) {
+                                                         DistrustedBlockChoice distrusted_choice,
+                                                         RowRewriter rewrite_rows) {
   if (array_.checksums.exists() && array_.checksums.is_loading())
     co_return make_error(ErrorCode::kUnavailable, "the checksums are still loading, and may restore bad blocks");
   const TimePoint deadline = get_time() + context_.options.io_timeout / 2;
@@ -76,14 +76,10 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     array_.checksums.accept_unchecked_rows();
     std::ranges::for_each(waiting_rows_, &WaitingRows::request_retry);
   }
-  std::atomic<int64_t> recordable_row_count = co_await count_recordable_rows(array_);
-  const bool is_state_log_full = recordable_row_count == 0;
-  const uint64_t first_bad_block_count = validity_.count_bad_blocks();
-  uint64_t resumption_row = UINT64_MAX;  // No earlier row is left out for the state log.
   WindowJob job{.is_repair = true,
                 .is_discard = true,
                 .distrusted_choice = distrusted_choice,
-                .recordable_row_count = &recordable_row_count};
+                .rewrite_rows = std::move(rewrite_rows)};
   std::vector<uint64_t> generations;
   for (const uint32_t member : context_.layout.get_all_members()) {
     if (const std::optional<WindowTarget> target = get_target(member)) {
@@ -96,7 +92,6 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
     const WindowResult& result = window.result;
     handle_findings(result);
-    if (recordable_row_count < 0) resumption_row = std::min(resumption_row, window.rows.front());
     progress.discarded_row_count += result.discarded_row_count;
     progress.blocked_row_count += result.blocked_row_count;
     progress.distrusted_row_count += result.distrusted_row_count;
@@ -117,8 +112,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     } else {
       is_successful = false;
     }
-    // With a full state log, the walk goes on to the rows that the consent restores, which frees space in that log.
-    if (progress.next_row == 0 || (recordable_row_count < 0 && !is_state_log_full) || get_time() >= deadline) break;
+    if (progress.next_row == 0 || get_time() >= deadline) break;
   }
   co_await pipeline.finish_windows();
   if (progress.discarded_row_count != 0) {
@@ -126,16 +120,9 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
                         "the bad blocks of {} rows are given up, and read as errors until they are overwritten",
                         progress.discarded_row_count);
   }
-  if (!is_successful) co_return context_.make_wait_error("the members that store the discarded rows");
+  if (!is_successful || !co_await wait_for_logged_entries(array_))
+    co_return context_.make_wait_error("the members that store the discarded rows");
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
-  if (recordable_row_count < 0 && is_state_log_full && validity_.count_bad_blocks() >= first_bad_block_count) {
-    co_return make_error(
-        ErrorCode::kResourceExhausted,
-        "some rows have no checksums, and the state log cannot record further discarded blocks; overwrite "
-        "or trim the first blocks of `ecvol bad-block list`, and repeat this command");
-  }
-  // The limit assumes the longest encoding, so the next part examines these rows again. Row 0 would end the command.
-  if (recordable_row_count < 0) progress.next_row = std::max<uint64_t>(resumption_row, 1);
   if (selection && progress.next_row == 0 && has_selected_unverifiable_row(array_, selection)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "blocks that have lost their checksums still read as errors; bring a member back, or repeat "

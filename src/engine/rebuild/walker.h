@@ -55,7 +55,7 @@ class Walker {
   // Gives up the unknown blocks of the rows from `first_row` on, for about half of the I/O timeout. A null `selection`
   // covers all rows.
   Task<Result<DiscardProgress>> discard_bad_blocks(uint64_t first_row, RowPredicate selection,
-                                                   DistrustedBlockChoice distrusted_choice);
+                                                   DistrustedBlockChoice distrusted_choice, RowRewriter rewrite_rows);
 
  private:
   std::optional<WindowTarget> get_target(uint32_t slot) const;

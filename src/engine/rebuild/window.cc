@@ -45,14 +45,13 @@ Task<WindowResult> Window::process_rows(BitMask failed_members) {
     writes.push_back(write_durably(channels_, job_.targets[index], std::move(io)));
   }
   const TimePoint commit_start_time = get_time();
-  if (!co_await log_discarded_entries()) co_return result_;
-  if (!co_await log_restored_entries()) co_return result_;
+  if (!co_await rewrite_discarded_rows()) co_return result_;
   // Nothing that rests on a guess is written before the blocks that it affects durably read as errors (R1).
   if (needs_checkpoint_ && !(co_await array_.checkpointer.commit_checkpoint(array_.context.get_io_deadline())).ok())
     co_return result_;
   result_.commit_duration = get_time() - commit_start_time;
   for (const Row& row : rows_) {
-    if (row.has_deferred_marks) apply_deferred_marks(row);
+    if (row.verdict) apply_deferred_marks(row);
   }
   result_.is_successful = std::ranges::count(co_await run_all(std::move(writes)), false) == 0;
   co_return std::move(result_);
@@ -74,8 +73,9 @@ void Window::apply_verdict(Row& row) {
   mark_invalid(row.row, row.unreadable, RowMark::kUnreadable);
   remove_refuted_marks(row);
   report_corruption(row, row.verdict->corrupt);
-  if (!row.confirmed_others.is_empty()) result_.restored_rows.push_back(row.row);
-  if (row.verdict->known == layout_.get_data_positions()) {
+  if (!row.verdict->replaced.is_empty()) result_.restored_rows.push_back(row.row);
+  row.decision = decide_row(coding_, row, *row.verdict);
+  if (row.decision.outcome == RowOutcome::kComplete) {
     accept_row(row);
   } else {
     handle_unknown_blocks(row);
@@ -106,19 +106,12 @@ void Window::remove_refuted_marks(const Row& row) {
 void Window::accept_row(Row& row) {
   const RowVerdict& verdict = row.verdict.value();
   const BitMask parities = layout_.get_parity_positions();
-  // A parity that differs may be all that a data block can be decoded from, until that block is written.
-  const BitMask agreeing = (row.evidence.available - verdict.corrupt - verdict.differing) | row.confirmed_others;
-  row.writable =
-      verdict.is_replicated || agreeing.get_count() >= layout_.data_count ? layout_.get_all_members() : verdict.known;
   if (!(row.evidence.suspect & row.evidence.available).is_empty()) result_.restored_rows.push_back(row.row);
   // A member's alternate may have got the same wrong block from a destage.
   for (const uint32_t position : verdict.differing - row.evidence.suspect)
     array_.validity.track_omission(layout_.get_member(row.row, position), row.row);
-  if (!row.marked_lost.is_empty()) {
-    // The blocks that differ are placeholders, so their members are not to blame.
-    row.outdated = verdict.differing;
-    row.has_deferred_marks = true;
-  } else if (row.checksums && row.checksums->check == RowCheck::kUnused) {
+  if (!row.decision.restored.is_empty()) return;
+  if (row.checksums && row.checksums->check == RowCheck::kUnused) {
     // An unused row of the table gets placeholders without lost marks (K5).
     mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
     // Other disks may have stored them while the blocks of this codeword were unreadable.
@@ -135,18 +128,6 @@ void Window::accept_row(Row& row) {
   } else {
     report_corruption(row, verdict.differing);
   }
-  // Until its repair, which is paced, no reader could use a row with fewer than k valid blocks (P7).
-  const bool needs_returned_blocks = (row.evidence.available - row.evidence.suspect).get_count() < layout_.data_count;
-  if (row.marked_lost.is_empty() && row.checksums && (!row.checksums->can_verify() || needs_returned_blocks))
-    validate_returned_blocks(row, layout_.get_all_members());
-}
-
-// Without entries, a later window could not repeat the verdict from the valid blocks alone.
-void Window::validate_returned_blocks(const Row& row, BitMask positions) {
-  const BitMask returned =
-      (positions & row.evidence.available) - row.evidence.published - row.verdict.value().differing;
-  for (const uint32_t position : array_.get_marked_positions(row.row, returned, RowMark::kUnreadable))
-    array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kRepairable, row.row);
 }
 
 void Window::report_corruption(const Row& row, BitMask positions) {
@@ -169,7 +150,7 @@ void Window::mark_invalid(uint64_t row, BitMask positions, RowMark mark) {
 
 bool Window::needs_unchecked_blocks(const Row& row) const {
   if (row.checksums.value().check != RowCheck::kNone || row.verdict.value().known == layout_.get_data_positions() ||
-      !array_.validity.is_codeword_intact(row.row)) {
+      !(row.unproven | row.evidence.contradicted | row.decision.contradicted).is_empty()) {
     return false;
   }
   const BitMask usable = row.evidence.available - row.evidence.doubtful;
@@ -193,10 +174,16 @@ void Window::set_entries() {
       table.clear_rows(range, records);
       continue;
     }
+    if (row.checksums && row.checksums->check == RowCheck::kParity && !row.checksums->is_unconverted &&
+        array_.undetermined_rows.contains(row.row)) {
+      set_undetermined_row_entries(row.row, records);
+      continue;
+    }
     // A set that had checksums waits for the blocks that can check the row. One that had none loses nothing.
-    const bool is_checked = row.verdict && row.checksums &&
-                            (row.unread.is_empty() || row.checksums->check == RowCheck::kNone || has_consent(row) ||
-                             (!row.checksums->can_verify() && row.evidence.available.get_count() > layout_.data_count));
+    const bool is_checked =
+        row.verdict && row.checksums &&
+        (row.unread.is_empty() || row.checksums->check == RowCheck::kNone || may_believe_blocks(row) ||
+         (!row.checksums->can_verify() && row.evidence.available.get_count() > layout_.data_count));
     const BitMask lost = array_.get_marked_positions(row.row, layout_.get_data_positions(), RowMark::kLost);
     if (!is_checked || (row.verdict->known | lost) != layout_.get_data_positions() || needs_unchecked_blocks(row)) {
       result_.are_entries_complete = false;
@@ -218,6 +205,18 @@ void Window::set_entries() {
   if (!records.empty()) array_.checksum_queue.append_records(std::move(records), nullptr);
 }
 
+// The parity proves its blocks when its replay has ended.
+void Window::set_undetermined_row_entries(uint64_t row, std::vector<LogRecord>& records) {
+  ChecksumTable& table = array_.checksums;
+  BitMask unknown = layout_.get_data_positions();
+  for (const auto& [position, block] : array_.overlay.get_blocks(row)) {
+    if (position >= layout_.data_count) continue;
+    table.set_entry({row, position}, table.compute_entry({row, position}, block.data()), records);
+    unknown.erase(position);
+  }
+  for (const uint32_t position : unknown) table.set_entry({row, position}, kLostEntry, records);
+}
+
 uint8_t* Window::find_target_block(const Row& row, size_t target_index) {
   const WindowTarget& target = job_.targets[target_index];
   // A destage or a zeroing may have replaced a bad block while the fence waited for it. If that write is omitted, the
@@ -232,8 +231,8 @@ uint8_t* Window::find_target_block(const Row& row, size_t target_index) {
   if (!row.verdict || array_.overlay.is_block_held(row.row, position)) return nullptr;
   const bool needs_stored_bytes = needs_stored_candidate(row, target);
   if (needs_stored_bytes && row.stored_candidate) return row.stored_candidate.data();
-  if (row.copyable.contains(position)) return row.evidence.blocks[position];
-  if (needs_stored_bytes || !row.writable.contains(position)) {
+  if (row.decision.copyable.contains(position)) return row.evidence.blocks[position];
+  if (needs_stored_bytes || !row.decision.writable.contains(position)) {
     if (row.is_waiting) result_.waiting_rows.push_back(row.row);
     if (row.is_waiting && !row.stays_dirty) result_.undecodable_rows[target_index].push_back(row.row);
     return nullptr;

@@ -46,9 +46,8 @@ Task<> Window::read_other_disk(uint32_t member, uint32_t slot) {
   }
 }
 
-void Window::apply_other_blocks(Row& row) const {
-  Row merged{.row = row.row, .checksums = row.checksums, .evidence = row.evidence, .marked_lost = row.marked_lost};
-  merged.distrusted = row.distrusted;
+void Window::apply_other_blocks(Row& row) {
+  RowState merged = row;
   BitMask others;
   for (const auto& [position, block] : row.other_blocks) {
     others.insert(position);
@@ -58,12 +57,16 @@ void Window::apply_other_blocks(Row& row) const {
   merged.evidence.suspect = row.evidence.suspect - others;
   merged.evidence.doubtful = row.evidence.doubtful - others;
   merged.unread = row.unread - others;
-  decide_row(merged);
-  RowVerdict& verdict = merged.verdict.value();
+  RowVerdict verdict = prove_row(coding_, merged);
+  merged.unreadable = row.unreadable - others;
+  if (job_.is_discard && decide_row(coding_, merged, verdict).outcome == RowOutcome::kDistrusted) {
+    row.is_data_loss_accepted = false;
+    ++result_.distrusted_row_count;
+  }
   const RowVerdict& first_verdict = row.verdict.value();
   if (verdict.known == first_verdict.known || !verdict.known.contains_all(first_verdict.known)) return;
   // The verdict's masks describe the members' own blocks.
-  row.confirmed_others = others - verdict.corrupt - verdict.differing;
+  verdict.replaced = others - verdict.corrupt - verdict.differing;
   verdict.contradicted = verdict.contradicted - others;
   verdict.corrupt = (verdict.corrupt - others) | (first_verdict.corrupt & others);
   verdict.differing = verdict.differing - others;

@@ -1,6 +1,5 @@
 // Which blocks a general window reads, and for which members it waits.
 #include <algorithm>
-#include <cstring>
 
 #include "engine/array/row_reader.h"
 #include "engine/rebuild/window.h"
@@ -10,8 +9,12 @@ namespace {
 // A block may change faster than its member can be read, so further waits of a window exclude the destages.
 constexpr int kMaxAdmittingWaitCount = 4;
 
-bool is_confirmed_by_spare_block(const Layout& layout, const RowEvidence& evidence, const RowVerdict& verdict) {
-  return count_confirming_blocks(layout, evidence, evidence.available - verdict.differing) > layout.data_count;
+// Whether the row's CRC entries are in an undecodable block of the table, which no merge has given up.
+bool may_crcs_return(const ChecksumTable& table, const RowChecksums& checksums, uint64_t row) {
+  if (checksums.check != RowCheck::kParity || !checksums.is_unconverted) return false;
+  const ChecksumTable::Coverage coverage = table.get_coverage();
+  const auto contains_row = [row](RowRange rows) { return rows.overlaps({row, row + 1}); };
+  return !contains_row(coverage.uncovered_rows) && std::ranges::none_of(coverage.later_uncovered_rows, contains_row);
 }
 }  // namespace
 
@@ -91,169 +94,50 @@ BitMask Window::verify_rows() {
 }
 
 bool Window::needs_every_block(const Row& row) const {
-  if (job_.targets.empty() || !row.checksums || !row.evidence.lost.is_empty()) return true;
+  if (job_.targets.empty() || !row.checksums || !get_open_positions(layout_, row).is_empty()) return true;
   return row.checksums->check != RowCheck::kUnused && (!row.checksums->can_verify() || row.checksums->is_unconverted);
 }
 
 BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
-  const auto get_marked_data = [&](RowMark mark) {
-    return array_.get_marked_positions(row.row, layout_.get_data_positions() - blocks.published, mark);
-  };
+  const BitMask stored_data = layout_.get_data_positions() - blocks.published;
   RowEvidence& evidence = row.evidence;
   evidence = {.row = row.row,
               .available = blocks.present,
-              .lost = get_marked_data(RowMark::kLost),
+              .lost = array_.get_marked_positions(row.row, stored_data, RowMark::kLost),
               .published = blocks.published,
               .suspect = blocks.suspect};
-  row.marked_lost = evidence.lost;
-  row.distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
-  if (job_.distrusted_choice == DistrustedBlockChoice::kBelieve) row.distrusted = {};
-  if (row.checksums && !row.checksums->can_verify() && array_.validity.is_codeword_intact(row.row)) evidence.lost = {};
   const BitMask unread = blocks.get_unread_positions();
   if (needs_every_block(row) && !(unread & blocks.valid).is_empty()) return unread & blocks.valid;
-  if (!evidence.lost.is_empty()) evidence.contradicted = get_marked_data(RowMark::kContradicted);
+  evidence.contradicted = array_.get_marked_positions(row.row, evidence.lost, RowMark::kContradicted);
+  row.unproven = array_.get_marked_positions(row.row, evidence.lost, RowMark::kUnproven);
+  if (array_.validity.has_unmarked_placeholders() && row.checksums && row.checksums->check == RowCheck::kEntries) {
+    for (const uint32_t position : stored_data) {
+      if (row.checksums->entries[position] == kLostEntry) row.unproven.insert(position);
+    }
+    add_marks(row, row.unproven, RowMark::kUnproven);
+    evidence.lost = evidence.lost | row.unproven;
+  }
   for (const uint32_t position : blocks.present) evidence.blocks[position] = blocks.blocks[position].data();
-  row.unreadable = blocks.unreadable;
+  row.unreadable = blocks.unreadable - blocks.present;
   row.unread = blocks.valid - blocks.present;
   evidence.doubtful = evidence.suspect - array_.get_marked_positions(row.row, evidence.suspect, RowMark::kUnreadable);
-  if (unread.is_empty()) {
-    decide_row(row);
-  } else {
-    row.verdict = compute_verdict(row, row.checksums.value_or(RowChecksums{.check = RowCheck::kParity}), evidence);
-  }
+  row.has_readable_blocks = !unread.is_empty();
+  row.distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
+  row.is_lost_mark_due = job_.allowed_step >= LossStep::kLostMarks;
+  row.are_unverified_reads_allowed = array_.checksums.are_unverified_reads_allowed(row.row);
+  row.is_data_loss_accepted = job_.is_discard;
+  row.distrusted_choice = job_.distrusted_choice;
+  row.verdict = prove_row(coding_, row);
   if (row.verdict->known == layout_.get_data_positions()) return {};
   if (unread.is_empty()) {
     // A disconnected member's suspect block may be readable when it returns.
     row.unreadable = blocks.suspect - blocks.present;
+    row.superseded = array_.undetermined_rows.get_superseded_positions(row.row);
+    row.may_crcs_return = row.checksums && may_crcs_return(array_.checksums, *row.checksums, row.row);
     return {};
   }
   row.verdict.reset();
   return (unread & blocks.valid).is_empty() ? unread : unread & blocks.valid;
-}
-
-void Window::decide_row(Row& row) const {
-  row.verdict = compute_verdict(row, row.checksums.value_or(RowChecksums{.check = RowCheck::kParity}), row.evidence);
-  if (row.verdict->known != layout_.get_data_positions()) try_verify_lost_blocks(row);
-  if (row.verdict->known != layout_.get_data_positions()) accept_returned_blocks(row);
-  if (row.verdict->known != layout_.get_data_positions()) try_verify_restorable_blocks(row);
-}
-
-bool Window::has_consent(const Row& row) const {
-  if (!row.checksums || row.checksums->is_loading) return false;
-  return (job_.is_discard && row.unread.is_empty()) || array_.checksums.is_belief_accepted(row.row);
-}
-
-RowVerdict Window::compute_verdict(const Row& row, const RowChecksums& checksums, const RowEvidence& evidence) const {
-  RowVerdict verdict = verify_row(layout_, array_.context.code, checksums, evidence);
-  // A row that has never had entries is believed as it is, unless its valid blocks have contradicted each other.
-  const bool needs_spare_block =
-      checksums.check == RowCheck::kParity ||
-      (checksums.check == RowCheck::kNone &&
-       !((row.marked_lost & evidence.available) - evidence.suspect - evidence.lost).is_empty());
-  if (!needs_spare_block || is_confirmed_by_spare_block(layout_, evidence, verdict)) return verdict;
-  // Nothing checks these blocks (K11). The operator's consent covers all that do not rest on a distrusted member.
-  BitMask unconfirmed = layout_.get_data_positions();
-  if (has_consent(row)) {
-    verdict = verify_row(layout_, array_.context.code, {.check = RowCheck::kNone}, evidence);
-    const BitMask sources = evidence.available - evidence.doubtful;
-    const BitMask distrusted = (row.distrusted & sources) - evidence.published;
-    unconfirmed = distrusted.is_empty() ? BitMask{} : distrusted | (unconfirmed - sources);
-  }
-  verdict.known = verdict.known - (unconfirmed - evidence.published);
-  return verdict;
-}
-
-void Window::try_verify_lost_blocks(Row& row) const {
-  RowEvidence evidence = row.evidence;
-  if (!row.checksums || evidence.lost.is_empty() || !evidence.contradicted.is_empty()) return;
-  evidence.lost = {};
-  const auto try_checksums = [&](const RowChecksums& checksums) {
-    RowVerdict verdict = compute_verdict(row, checksums, evidence);
-    if (verdict.known != layout_.get_data_positions()) return false;
-    // A placeholder fails its check through no fault of its member.
-    verdict.differing = verdict.differing | (verdict.corrupt & row.marked_lost);
-    verdict.corrupt = verdict.corrupt - row.marked_lost;
-    row.verdict = std::move(verdict);
-    return true;
-  };
-  // The conversion gives kLostEntry to a block that had several candidates, so only an unreadable one has a CRC left.
-  RowChecksums with_crcs = *row.checksums;
-  with_crcs.is_unconverted = true;
-  const bool has_returned_block = !(evidence.suspect & evidence.available).is_empty() && row.unread.is_empty();
-  if (row.checksums->check == RowCheck::kEntries) {
-    // Until then, a valid block has a lost mark if it had several candidates, whose evidence may be gone.
-    const bool is_unconverted = row.checksums->is_unconverted;
-    const bool may_be_ambiguous =
-        is_unconverted && (!array_.validity.is_codeword_intact(row.row) ||
-                           !evidence.suspect.contains_all(row.marked_lost & evidence.available));
-    if ((has_returned_block && !may_be_ambiguous && try_checksums(with_crcs)) || is_unconverted) return;
-  }
-  if (!array_.validity.is_codeword_intact(row.row) || !row.verdict.value().corrupt.is_empty()) return;
-  for (const uint32_t position : row.checksums->can_verify() ? row.marked_lost : BitMask{}) {
-    if (row.checksums->entries[position] != kLostEntry) return;
-  }
-  try_checksums({.check = RowCheck::kParity});
-}
-
-void Window::accept_returned_blocks(Row& row) const {
-  if (row.marked_lost.is_empty() || !row.checksums || row.checksums->check == RowCheck::kWriteVersion ||
-      (row.checksums->check != RowCheck::kNone && !has_consent(row))) {
-    return;
-  }
-  RowEvidence evidence = row.evidence;
-  const bool is_intact = array_.validity.is_codeword_intact(row.row);
-  // A spare block would have confirmed them.
-  const bool has_spare_block =
-      (evidence.available - evidence.doubtful - row.verdict.value().corrupt).get_count() > layout_.data_count;
-  if (is_intact && has_spare_block) return;
-  const BitMask restorable =
-      is_intact ? evidence.available : array_.get_marked_positions(row.row, row.marked_lost, RowMark::kRestorable);
-  const BitMask original =
-      evidence.available & (has_consent(row) && !has_spare_block ? evidence.suspect | restorable : evidence.suspect);
-  for (const uint32_t position : (layout_.get_data_positions() & original) - evidence.doubtful - row.distrusted) {
-    if (!row.checksums->can_verify() || row.checksums->entries[position] == kLostEntry)
-      evidence.published.insert(position);
-  }
-  if (evidence.published != row.evidence.published) row.verdict = compute_verdict(row, *row.checksums, evidence);
-}
-
-void Window::try_verify_restorable_blocks(Row& row) const {
-  const RowVerdict& first_verdict = row.verdict.value();
-  if (!row.checksums || row.checksums->is_loading || row.evidence.lost.is_empty() ||
-      array_.validity.is_codeword_intact(row.row) ||
-      !(row.evidence.contradicted | first_verdict.contradicted | first_verdict.corrupt).is_empty()) {
-    return;
-  }
-  const bool has_entries = row.checksums->can_verify();
-  if (has_entries && (row.checksums->check != RowCheck::kEntries || row.checksums->is_unconverted)) return;
-  const BitMask unknown = layout_.get_data_positions() - first_verdict.known;
-  for (const uint32_t position : has_entries ? unknown : BitMask{}) {
-    if (row.checksums->entries[position] != kLostEntry) return;
-  }
-  const BitMask restorable = array_.get_marked_positions(row.row, unknown & row.marked_lost, RowMark::kRestorable) |
-                             (has_entries ? BitMask{} : unknown - row.marked_lost);
-  // Any k blocks define the codeword of a discarded row, so its returned blocks need no spare one.
-  const bool needs_codeword = !first_verdict.placeholders.is_empty() &&
-                              array_.get_marked_positions(row.row, unknown, RowMark::kDiscarded) == unknown;
-  if (restorable.is_empty() && !needs_codeword) return;
-  RowEvidence evidence = row.evidence;
-  evidence.lost = {};
-  // The parities of an earlier release may encode a placeholder for a lost block that has kept its stored value.
-  if (restorable.is_empty()) evidence.doubtful = evidence.doubtful | (evidence.suspect & row.marked_lost);
-  const RowCheck check = restorable.is_empty() ? RowCheck::kNone : RowCheck::kParity;
-  RowVerdict verdict = verify_row(layout_, array_.context.code, {.check = check}, evidence);
-  // For the same reason, the operator's consent does not replace the spare block here.
-  if (verdict.known != layout_.get_data_positions() ||
-      (!restorable.is_empty() && !is_confirmed_by_spare_block(layout_, evidence, verdict))) {
-    return;
-  }
-  for (const uint32_t position : first_verdict.known) {
-    if (std::memcmp(first_verdict.codeword[position], verdict.codeword[position], kBlockSize) != 0) return;
-  }
-  // The parity confirms a placeholder too.
-  verdict.known = first_verdict.known | restorable;
-  verdict.is_codeword_confirmed = true;
-  row.verdict = std::move(verdict);
 }
 
 }  // namespace ecvol

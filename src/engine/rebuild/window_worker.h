@@ -27,6 +27,10 @@ enum class LossStep : uint8_t {
   kTableDiscard,  // A row of the checksum log is discarded, and one of the table recomputed (K7).
 };
 
+// Writes the fenced rows whole, on any executor. Each has all its data blocks. Returns the rows that belong to a volume
+// and are therefore written, or nothing if that has failed.
+using RowRewriter = std::function<Task<std::optional<std::vector<uint64_t>>>(std::vector<RowUpdate> updates)>;
+
 // What the windows of one pass do.
 struct WindowJob {
   // Without a target, every valid block is verified, and the rows without current checksum entries get them.
@@ -35,11 +39,10 @@ struct WindowJob {
   bool is_repair = false;
   LossStep allowed_step = LossStep::kNone;
   bool is_scrub = false;  // Sets no entries.
-  // The operator accepts the loss: blocks that nothing can check are believed, and unknown ones get placeholders.
+  // The operator accepts the loss: blocks that nothing can check are believed, and unknown ones get poison.
   bool is_discard = false;
   DistrustedBlockChoice distrusted_choice = DistrustedBlockChoice::kKeep;
-  // If set, the number of rows that a discard may still give up. It is negative once a row has been left out (M8).
-  std::atomic<int64_t>* recordable_row_count = nullptr;
+  RowRewriter rewrite_rows;  // For a discard.
 };
 
 struct WindowResult {
@@ -59,7 +62,7 @@ struct WindowResult {
   uint64_t discarded_row_count = 0;
   uint64_t blocked_row_count = 0;     // Rows that wait for an unreachable member.
   uint64_t distrusted_row_count = 0;  // Rows whose discard waits for the operator's choice.
-  Duration commit_duration{};         // The wait for the checksum log and for a checkpoint, before the writes.
+  Duration commit_duration{};         // The wait for an intent and for a checkpoint, before the writes.
 };
 
 // Makes the ranges of `io` durable on the target. Returns whether that has succeeded.

@@ -17,7 +17,8 @@ class SnapshotBuilderTest : public testing::Test {
   void add_random_marks(uint32_t slot, RowMark mark, uint64_t count, uint64_t end_row) {
     for (uint64_t index = 0; index < count; ++index) {
       const uint64_t row = generator_() % end_row;
-      if (mark != RowMark::kLost || layout_.get_position(row, slot) < layout_.data_count)
+      if ((mark != RowMark::kLost && mark != RowMark::kUnproven) ||
+          layout_.get_position(row, slot) < layout_.data_count)
         validity_.add_mark(slot, mark, row);
     }
   }
@@ -116,13 +117,14 @@ TEST_F(SnapshotBuilderTest, WidenedRowsEndWithTheCatchUp) {
 
 TEST_F(SnapshotBuilderTest, DamageOfAnySizeFitsAndNoMarkIsDroppedWithoutChecksums) {
   for (const uint32_t member : layout_.get_all_members()) {
-    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) add_random_marks(member, mark, 2000, 2'000'000);
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kUnproven})
+      add_random_marks(member, mark, 2000, 2'000'000);
   }
   const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
   EXPECT_LE(log.bytes.size(), 3 * kKiB);
   restore_log(log);
   for (const uint32_t member : layout_.get_all_members()) {
-    for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
+    for (const RowMark mark : {RowMark::kRepairable, RowMark::kUnproven}) {
       for (const uint64_t row : list_marks(validity_, member, mark)) ASSERT_TRUE(restored_.has_mark(member, mark, row));
     }
   }
@@ -151,33 +153,49 @@ TEST_F(SnapshotBuilderTest, LossOfWholeExtentsIsRecordedExactlyInLittleSpace) {
   const uint64_t extent_row_count = layout_.get_extent_row_count();
   for (uint64_t row = 0; row < 4000 * extent_row_count; ++row) {
     if (row / extent_row_count % 100 != 7 && layout_.get_position(row, 5) < layout_.data_count)
-      validity_.add_mark(5, RowMark::kLost, row);
+      validity_.add_mark(5, RowMark::kUnproven, row);
   }
   ASSERT_GT(make_snapshot(layout_, validity_).bytes.size(), 3 * kKiB);
   const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
   EXPECT_EQ(make_snapshot(layout_, validity_, 3 * kKiB, /*has_checksums=*/true).bytes, log.bytes);
   restore_log(log);
-  EXPECT_EQ(list_marks(restored_, 5, RowMark::kLost), list_marks(validity_, 5, RowMark::kLost));
+  EXPECT_EQ(list_marks(restored_, 5, RowMark::kUnproven), list_marks(validity_, 5, RowMark::kUnproven));
 }
 
-TEST_F(SnapshotBuilderTest, OverflowKeepsIntactRowsIntactAndMakesNoOtherLossIntact) {
-  constexpr uint64_t kDiscardedRow = 3'000'000;
-  constexpr uint64_t kLaterDiscardedRow = 4'000'000;
-  std::vector<uint64_t> rows(20'000);
-  for (uint64_t& row : rows) {
-    row = generator_() % 2'000'000;
-    validity_.set_codeword_intact(row, true);
-    validity_.add_mark(layout_.get_member(row, 0), RowMark::kLost, row);
-  }
-  validity_.add_mark(layout_.get_member(kDiscardedRow, 0), RowMark::kLost, kDiscardedRow);
+TEST_F(SnapshotBuilderTest, OverflowWidensNoLostMarkAndDropsNoUnprovenOne) {
+  constexpr uint64_t kUnprovenRow = 3'000'000;
+  const uint32_t unproven_member = layout_.get_member(kUnprovenRow, 0);
+  for (const uint32_t member : layout_.get_all_members()) add_random_marks(member, RowMark::kLost, 2000, 2'000'000);
+  validity_.add_mark(unproven_member, RowMark::kUnproven, kUnprovenRow);
   validity_.take_changes(checkpoint_);
-  const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
-  EXPECT_LE(log.bytes.size(), 3 * kKiB);
-  validity_.add_mark(layout_.get_member(kLaterDiscardedRow, 0), RowMark::kLost, kLaterDiscardedRow);
+  restore_log(make_snapshot(layout_, validity_, 3 * kKiB));
+  EXPECT_TRUE(restored_.has_omitted_marks());
+  EXPECT_EQ(restored_.count_bad_blocks(), 1);
+  EXPECT_EQ(list_marks(restored_, unproven_member, RowMark::kUnproven), std::vector({kUnprovenRow}));
+}
+
+TEST_F(SnapshotBuilderTest, LostMarkOfAnEarlierReleaseStaysUnprovenUnlessItWasExemptAndNotReplayed) {
+  for (const uint64_t row : {0, 1, 2, 3, 4}) validity_.add_mark(1, RowMark::kUnproven, row);
+  for (const uint64_t row : {1, 3}) validity_.add_mark(0, RowMark::kLegacyIntact, row);
+  for (const uint64_t row : {2, 4}) validity_.add_mark(1, RowMark::kLegacyRestorable, row);
+  const StateLog log = make_snapshot(layout_, validity_);
+  for (const uint64_t row : {3, 4}) validity_.remove_legacy_marks(row);
+  validity_.convert_legacy_marks();
   restore_log(log);
-  for (const uint64_t row : rows) ASSERT_TRUE(restored_.is_codeword_intact(row)) << row;
-  EXPECT_FALSE(restored_.is_codeword_intact(kDiscardedRow));
-  EXPECT_FALSE(restored_.is_codeword_intact(kLaterDiscardedRow));
+  EXPECT_EQ(list_marks(restored_, 1, RowMark::kUnproven), std::vector<uint64_t>({0, 3, 4}));
+  EXPECT_EQ(restored_.count_bad_blocks(), 5);
+  EXPECT_EQ(restored_.count_marks(0, RowMark::kLegacyIntact), 0);
+}
+
+TEST_F(SnapshotBuilderTest, OmissionOfAnEarlierReleaseOutlastsSnapshots) {
+  checkpoint_.checksums.geometry.extents = {{1, 1}};
+  StateLog log = make_snapshot(layout_, validity_);
+  log.append_bytes(encode_value(MarkChange{.kind = MarkChange::Kind::kOmission}));
+  Validity upgraded(layout_);
+  ASSERT_TRUE(upgraded.decode_state(checkpoint_, log.bytes));
+  ASSERT_TRUE(restored_.decode_state(checkpoint_, make_snapshot(layout_, upgraded).bytes));
+  EXPECT_TRUE(restored_.has_unmarked_placeholders());
+  EXPECT_FALSE(restored_.has_omitted_marks());
 }
 
 TEST_F(SnapshotBuilderTest, OverflowOmitsTheMarksOfMediaErrorsOnlyWhileTheyAreRedundant) {
@@ -185,7 +203,6 @@ TEST_F(SnapshotBuilderTest, OverflowOmitsTheMarksOfMediaErrorsOnlyWhileTheyAreRe
   const uint64_t period = layout_.get_member_count() * layout_.strip_block_count;
   for (uint64_t index = 0; index < 5000; ++index) {
     validity_.add_mark(0, RowMark::kUnreadable, index * period);
-    validity_.set_codeword_intact(index * period, true);
     validity_.add_mark(0, RowMark::kLost, index * period);
   }
   validity_.add_mark(0, RowMark::kRepairable, period);
@@ -193,21 +210,19 @@ TEST_F(SnapshotBuilderTest, OverflowOmitsTheMarksOfMediaErrorsOnlyWhileTheyAreRe
   const StateLog log = make_snapshot(layout_, validity_, 3 * kKiB);
   validity_.remove_mark(0, RowMark::kUnreadable, 2 * period);
   validity_.add_mark(0, RowMark::kRepairable, 3 * period);
-  validity_.set_codeword_intact(4 * period, false);
   restore_log(log);
   EXPECT_TRUE(restored_.has_omitted_marks());
   EXPECT_EQ(list_marks(restored_, 0, RowMark::kRepairable), std::vector({period, 2 * period, 3 * period}));
-  EXPECT_EQ(list_marks(restored_, 0, RowMark::kLost), std::vector({4 * period}));
+  EXPECT_EQ(restored_.count_bad_blocks(), 0);
 }
 
-TEST_F(SnapshotBuilderTest, OverflowDropsDiscardedThenUnreadableThenRestorableMarksBeforeDamage) {
-  constexpr std::array kDropOrder = {RowMark::kDiscarded, RowMark::kUnreadable, RowMark::kRestorable, RowMark::kLost};
+TEST_F(SnapshotBuilderTest, OverflowDropsPoisonedThenLostThenUnreadableMarksBeforeDamage) {
+  constexpr std::array kDropOrder = {RowMark::kPoisoned, RowMark::kLost, RowMark::kUnreadable, RowMark::kRepairable};
   const uint64_t period = layout_.get_member_count() * layout_.strip_block_count;
   for (uint64_t row = 0; row < 2000 * period; row += period) {
     validity_.add_mark(0, RowMark::kUnreadable, row);
-    for (const uint32_t member : {0, 1}) validity_.add_mark(member, RowMark::kLost, row);
-    validity_.add_mark(0, RowMark::kRestorable, row);
-    validity_.add_mark(1, RowMark::kDiscarded, row);
+    validity_.add_mark(0, RowMark::kLost, row);
+    validity_.add_mark(1, RowMark::kPoisoned, row);
   }
   uint64_t max_length = UINT64_MAX;
   for (size_t dropped_count = 0; dropped_count < kDropOrder.size(); ++dropped_count) {
@@ -216,7 +231,7 @@ TEST_F(SnapshotBuilderTest, OverflowDropsDiscardedThenUnreadableThenRestorableMa
     ASSERT_TRUE(restored.decode_state(checkpoint_, log.bytes));
     for (size_t index = 0; index < kDropOrder.size(); ++index) {
       const RowMark mark = kDropOrder[index];
-      EXPECT_EQ(restored.count_marks(mark == RowMark::kDiscarded ? 1 : 0, mark), index < dropped_count ? 0 : 2000)
+      EXPECT_EQ(restored.count_marks(mark == RowMark::kPoisoned ? 1 : 0, mark), index < dropped_count ? 0 : 2000)
           << "dropped_count=" << dropped_count << " index=" << index;
     }
     max_length = log.bytes.size() - 1;

@@ -1,0 +1,24 @@
+// A marker block stands for a data block that has no ordinary content. It is a part of its row's codeword and has an
+// ordinary checksum entry. docs/format.md specifies the bytes.
+#pragma once
+
+#include <optional>
+
+#include "engine/format/keyed_hash.h"
+
+namespace ecvol {
+
+enum class MarkerKind : uint8_t {
+  kPoison = 1,  // The operator has given the block up, so it reads as an error.
+};
+
+// The block depends on the set's secret, so no tenant can write it, and it is ordinary data at any other `address`.
+Block encode_marker_block(const KeyedHash& hash, uint64_t address, MarkerKind kind);
+// Returns nothing for ordinary data. That takes one comparison of 8 bytes.
+std::optional<MarkerKind> decode_marker_block(const KeyedHash& hash, uint64_t address, const uint8_t* block);
+
+inline bool is_poison_block(const KeyedHash& hash, uint64_t address, const uint8_t* block) {
+  return decode_marker_block(hash, address, block) == MarkerKind::kPoison;
+}
+
+}  // namespace ecvol
