@@ -29,6 +29,8 @@ bool check_closed(LocalClient& client) {
 void ForwardedVolume::Request::await_suspend(std::coroutine_handle<> continuation) {
   continuation_ = continuation;
   volume_.record_activity();
+  // A connection stays read-only when its volume has become writable again.
+  if (is_write() && (volume_.export_.flags & nbd::kFlagReadOnly) != 0) ++volume_.required_generation_;
   position_ = volume_.waiting_.insert(volume_.waiting_.end(), this);
   volume_.send_requests();
 }

@@ -95,7 +95,7 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   uint64_t window_bytes_ = 0;  // Of the requests in `sent_` that were sent behind an unanswered write.
 
   ControllerConnection connection_;
-  // A local handshake needs a connection whose search began after it.
+  // A local handshake, and a write to a read-only export, need a connection whose search began after them.
   uint64_t required_generation_ = 0;
   uint64_t connection_generation_ = 0;
   uint64_t refused_generation_ = 0;

@@ -135,6 +135,19 @@ def test_throttled_volume_keeps_its_connection(cluster, agent, start_client):
     assert "leaving the controller" not in agent.log_path.read_text()
 
 
+def test_client_writes_again_when_its_volume_is_no_longer_read_only(cluster, agent, start_client):
+    client = start_client(agent.get_uri("db"))
+    client.write_value(1)
+    cluster.run_admin("volume", "set", "db", "--read-only")
+    for _ in range(2):
+        with pytest.raises(NbdError, match="EPERM"):
+            client.write_value(2)
+    assert client.read_values() == [1]
+    cluster.run_admin("volume", "set", "db", "--no-read-only")
+    client.write_value(3)
+    assert client.read_values() == [3]
+
+
 def test_worker_reads_changed_addresses(cluster, start_agent, start_client, work_directory):
     path = work_directory / "agent.toml"
     addresses = [urlsplit(controller["uri"]).netloc for controller in cluster.controllers]
