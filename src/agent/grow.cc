@@ -30,6 +30,7 @@ class DiskGrower {
     if (old_node == nodes_.end() || !nodes_.contains(format_name_))
       return make_error(ErrorCode::kFailedPrecondition, "QEMU lacks the node {} or {}", storage_name_, format_name_);
     ECVOL_RETURN_IF_ERROR(read_node_options(old_node->second));
+    ECVOL_RETURN_IF_ERROR(check_active_image());
     ECVOL_RETURN_IF_ERROR(replace_node(storage_name_, temporary_name_));
     ECVOL_RETURN_IF_ERROR(replace_node(temporary_name_, storage_name_));
     Result<uint64_t> size = choose_size();
@@ -58,6 +59,24 @@ class DiskGrower {
     if (reply.contains("return")) return reply["return"];
     return make_error(ErrorCode::kFailedPrecondition, "QEMU refused {}: {}", command,
                       reply.at("error").value("desc", ""));
+  }
+
+  // Returns the error message, which is empty on success.
+  Result<std::string> run_qemu_io(std::string_view command) const {
+    const Result<json> output =
+        run_qmp("human-monitor-command", {{"command-line", fmt::format(R"(qemu-io {} "{}")", format_name_, command)}});
+    ECVOL_RETURN_IF_ERROR(output.status());
+    return std::string(absl::StripAsciiWhitespace(output->get<std::string>()));
+  }
+
+  // A migration leaves the images inactive until the guest runs, and resizing such an image aborts QEMU 7.2. No query
+  // reports that state, but QEMU then refuses the permission to write with another message than for a disk in use.
+  Status check_active_image() const {
+    const Result<std::string> message = run_qemu_io("discard -q 0 0");
+    ECVOL_RETURN_IF_ERROR(message.status());
+    if (!message->starts_with("Block node is read-only")) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "guest '{0}' has not run since its migration; use `virsh resume {0}` first", options_.domain);
   }
 
   Status find_node_names() {
@@ -121,12 +140,10 @@ class DiskGrower {
 
   // This command keeps the format node's other options. blockdev-reopen needs them all, and QEMU does not report them.
   Status select_file_node(const std::string& name) const {
-    const std::string command = fmt::format(R"(qemu-io {} "reopen -o file={}")", format_name_, name);
-    const Result<json> output = run_qmp("human-monitor-command", {{"command-line", command}});
-    ECVOL_RETURN_IF_ERROR(output.status());
-    const std::string message(absl::StripAsciiWhitespace(output->get<std::string>()));
-    if (message.empty()) return {};
-    return make_error(ErrorCode::kFailedPrecondition, "QEMU cannot reopen the disk '{}': {}", options_.target, message);
+    const Result<std::string> message = run_qemu_io("reopen -o file=" + name);
+    if (!message.ok() || message->empty()) return message.status();
+    return make_error(ErrorCode::kFailedPrecondition, "QEMU cannot reopen the disk '{}': {}", options_.target,
+                      *message);
   }
 
   Result<uint64_t> choose_size() {

@@ -120,6 +120,22 @@ def test_grow_names_what_it_cannot_do(host):
     assert get_capacity(host, "vdb") == 100 * MIB
 
 
+def test_paused_guest_grows_unless_it_has_not_run_since_its_migration(hosts):
+    write_disks(hosts[0], 1)
+    hosts[0].run_commands("virsh suspend vm1")
+    for target, name in VOLUMES.items():
+        hosts[0].run_commands(f"ecvol volume resize {name} --size 160MiB && ecvol-agent grow vm1 {target}")
+    hosts[0].run_commands(MIGRATE.replace("virsh resume vm1", "true"))
+    for target, name in VOLUMES.items():
+        result = hosts[1].try_commands(f"ecvol volume resize {name} --size 192MiB && ecvol-agent grow vm1 {target}")
+        assert result.returncode == 1 and "virsh resume vm1" in result.stdout
+    hosts[1].run_commands("virsh resume vm1")
+    for target in VOLUMES:
+        hosts[1].run_commands(f"ecvol-agent grow vm1 {target}")
+    verify_disks(hosts[1], 1)
+    write_disks(hosts[1], 2, "188M")
+
+
 def test_interrupted_grow_can_be_repeated(host, work_directory):
     (work_directory / "bin").mkdir()
     (work_directory / "bin/virsh").write_text(
