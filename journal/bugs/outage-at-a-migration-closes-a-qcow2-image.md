@@ -6,6 +6,9 @@
 
 **Cause.** QEMU 7.2 reads the image's header again when it resumes the source. If that read fails, the node has no driver any more.
 
+The destination reads it at `virsh resume`. That read also fails if the destination's worker was killed before, because libvirt 9.0 sets no reconnect delay.
+A second `virsh resume` then succeeds, and the guest pauses at its first request to that disk.
+
 **Open, with no attempt.** The controller cannot tell that read from others, and P4 requires its error. No acknowledged write is lost.
 
 **Test.** `test_qcow2_image_is_usable_after_a_failed_migration[True]` is an expected failure. It runs only where `qemu-system-x86` is installed.
