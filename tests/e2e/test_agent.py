@@ -94,6 +94,19 @@ def test_reader_does_not_reconnect_to_a_later_volume_of_its_name(cluster, agent,
     assert reader.read_values() == [1]
 
 
+@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an idle reader has no attachment and no connection"))])
+def test_read_only_volume_of_an_idle_guest_is_not_deleted(cluster, agent, start_client, is_restarted):
+    cluster.run_admin("volume", "set", "db", "--read-only")
+    guest = start_client(agent.get_uri("db"), *GUEST)
+    if is_restarted:
+        cluster.run_verb("restart", "controller")
+        cluster.wait_for_state("healthy")
+    if cluster.run_admin("volume", "delete", "db", expected_status=None).returncode == 0:
+        pytest.fail("the volume of a running guest was deleted")
+    assert guest.read_values() == [0]
+
+
 @pytest.mark.parametrize("arguments, end_connection, is_kept", [
     ((), ClientProcess.disconnect, False), ((), ClientProcess.cut_connection, False), ((), ClientProcess.kill, False),
     (GUEST, ClientProcess.disconnect, False), (GUEST, ClientProcess.cut_connection, True),
