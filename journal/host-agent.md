@@ -50,16 +50,17 @@ Two campaigns through the agent with TLS (seeds 11 and 12) had 815 faults, among
 
 ## Speed
 
-`scripts/measure-agent`, with one run of 2 s for each cell, on 32 cores at a load of about 50. The runs differ more than the routes do, so the table shows only that the agent and HAProxy are of one order.
-The targets of 100,000 requests/s and 1 GB/s for one volume need an idle machine: here the direct connection missed them too.
+[The manual](../docs/agent.md#speed) has the table. The targets were HAProxy's latency, 100,000 requests/s and 1 GB/s for one volume. Without TLS, the agent meets the first and the last.
+It reached 88,000 reads/s and 81,000 writes/s, which is more than the direct connection did, so fio or the controller was the limit. TLS halves the bandwidth, and which end limits it was not measured.
 
-| | Direct | HAProxy | Agent | Agent with TLS |
-|---|---|---|---|---|
-| Read at depth 1, median µs | 66 | 261 | 59 | 204 |
-| Write at depth 1, median µs | 151 | 189 | 218 | 293 |
-| 4 KiB reads/s | 74,000 | 42,000 | 34,000 | 25,000 |
-| 4 KiB writes/s | 42,000 | 29,000 | 38,000 | 21,000 |
-| 1 MiB reads, MB/s | 920 | 444 | 607 | 393 |
-| 1 MiB writes, MB/s | 378 | 358 | 421 | 451 |
+The worker's own CPU time, under `ecvol-bench load` on an overloaded machine, bounds what it could pass:
 
-The workers of 200 clients with TLS had 338 MiB. They used 0.08 cores at 2 requests/s each, and 2.45 cores at 100.
+| | Plain | TLS |
+|---|---|---|
+| 4 KiB read | 4.4 µs, or 230,000/s | 7.5 µs, or 130,000/s |
+| 1 MiB write | 0.55 ms, or 1.9 GB/s | 0.82 ms, or 1.3 GB/s |
+
+Untried: reading ciphertext ahead, because GnuTLS takes each record's header and body from the socket separately, and kernel TLS.
+
+Workers poll for up to 50 µs, like every event loop. Without polling, three alternating runs gave 179 to 187 µs for a read and 317 to 350 µs for a write, against 185 to 224 and 268 to 358 with it.
+200 clients at 100 requests/s took 2.94 to 3.15 cores, against 3.08 to 3.13. Neither difference exceeds the noise, so the default stays.
