@@ -44,3 +44,9 @@ Readers keep their own fast path, which accepts a block only by its entry or by 
 ## Cost
 
 A read compares 8 bytes of each block that it answers. A discard journals k blocks for each row. Neither was measured.
+
+## A later find
+
+One of 1,000 seeds kept a write in the journal for good. A crash had left its row undetermined, and the row's only unknown block was past the volume's end,
+where no tenant can overwrite it and `bad-block list` does not show it. The catalog zeroes such blocks, but found them only by their marks, which an undetermined row never gets.
+It now visits those rows too (`UndeterminedPaddingTest.*`).

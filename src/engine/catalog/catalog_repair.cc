@@ -6,12 +6,17 @@
 namespace ecvol {
 namespace {
 
+// Includes the data blocks of undetermined rows, which get no marks (W4).
 std::vector<BlockLocation> list_lost_blocks(const Array& array, RowRange rows) {
   const Layout& layout = array.context.layout;
   std::vector<BlockLocation> blocks;
   for (const uint32_t member : layout.get_all_members()) {
     for (const uint64_t row : array.validity.list_bad_rows(member, rows, rows.get_count()))
       blocks.push_back({row, layout.get_position(row, member)});
+  }
+  for (const uint64_t row : array.undetermined_rows.list_rows()) {
+    for (const uint32_t position : rows.overlaps({row, row + 1}) ? layout.get_data_positions() : BitMask{})
+      blocks.push_back({row, position});
   }
   return blocks;
 }
@@ -21,6 +26,9 @@ std::optional<uint32_t> find_extent_with_lost_block(const Array& array, uint32_t
   RowRange rows{first_extent * layout.get_extent_row_count(), layout.get_row_count()};
   for (const uint32_t member : layout.get_all_members()) {
     for (const uint64_t row : array.validity.list_bad_rows(member, rows, 1)) rows.end = row;
+  }
+  for (const uint64_t row : array.undetermined_rows.list_rows()) {
+    if (rows.overlaps({row, row + 1})) rows.end = row;
   }
   if (rows.end == layout.get_row_count()) return std::nullopt;
   return rows.end / layout.get_extent_row_count();
