@@ -7,8 +7,6 @@ The table lists the bugs that are open, in the order of the README's [known issu
 
 | Known issue and its file | Expected failures |
 |---|---|
-| [A copy to a disk with unreadable sectors loses blocks](copy-retires-the-only-readable-disk.md) | `DiskSwitchTest.SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead` |
-| [Writes after a failed switch to a former disk reach neither disk of the member](write-after-a-failed-switch-reaches-neither-disk.md) | `FormerDiskFailureTest.WriteAfterAFailedSwitchReachesTheReplacement` |
 | [The resumed source of a migration writes beside its destination](resumed-source-of-a-migration.md) | `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` |
 | [`volume delete` deletes the read-only volume of a running guest](read-only-volume-of-an-idle-guest-is-deleted.md) | `test_read_only_volume_of_an_idle_guest_is_not_deleted[True]` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
@@ -20,7 +18,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A write can take more than 5 s](late-end-of-an-outage-delays-a-reply.md) | `LateUnblockingTest.WriteMeetsTheBoundAfterAnOutageOfAnyDuration` |
 | [The whole range of an interrupted trim fails](long-trim-is-not-atomic.md) | `UndecidedTrimTest.WholeBlocksAreReadable` |
 | [A trim above 32 MiB can fail with `ENOSPC`](long-trim-times-out-in-a-full-table.md) | `LongTrimTest.SlowDisksFailNoTrimInAFullVolumeTable` |
-| [A restart during a failed switch to a former disk leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |
+| [A restart during a failed switch of disks leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |
 | [A former disk does not return by itself](former-disk-is-no-part-of-a-quorum.md) | `ReplacedDiskTest.AdoptionAcceptsTheFormerDiskAsOneOfKDisks` |
 | [A copy to a much slower disk is cancelled](slow-copy-target-does-not-switch.md) | `SwitchHoldTest.SlowTargetBecomesTheMemberUnderLoad` |
 | [A standby interrupts the controller several times](slow-disks-starve-the-lease.md) | `SlowWriteStandbyTest.NeverPreemptsTheController` |

@@ -1,4 +1,4 @@
-# Open: a copy to a disk with unreadable sectors retires the intact source
+# A copy to a disk with unreadable sectors retires the intact source
 
 **Found by** an independent tester (a model) of the switches.
 
@@ -13,6 +13,6 @@ Later writes reached only the unreadable sectors: on real processes, three of fo
 The read included free extents and restarted at each takeover, so it delayed the switch of a complete copy by hours (estimated for 7.68 TB), or without end for one bad sector in free space.
 If the failing source died meanwhile, the whole set was lost, because neither a takeover nor `adopt` accepts a complete target in place of a source that was in sync.
 
-**Left to try.** The same read for allocated extents only, with an `adopt` that accepts such a target.
+**Fix.** The source stays a [mirror](../mirrors.md) while p other members are lost. It gets every write, readers use it, and `adopt` accepts it. The switch waits for nothing.
 
-**Test.** `DiskSwitchTest.SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead` is an expected failure.
+**Tests.** `DiskSwitchTest.SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead`, `MirrorTest.SourceGetsTheWritesDuringAndAfterItsSwitchUntilTheSetHasASpareMember`.

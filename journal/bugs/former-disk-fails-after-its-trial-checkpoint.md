@@ -8,8 +8,10 @@
 
 **Fix.** If only the outgoing disk confirms the switch while k − 1 other members are connected, the controller reverts it. The returning disk has had no session, and a takeover from any checkpoint that names it needs k disks of the old membership, which include one with the reverting checkpoint.
 
+With [mirrors](../mirrors.md) the trial checkpoint is gone, because the returning disk has a session before its switch. A copy's switch is reverted in the same way.
+
 **Cost.** Reads of the rebuilt rows wait for the failure of that confirmation, which takes `absence_timeout` if the disk hangs.
 
 **Still open.** If the controller stops before the reverting checkpoint is stored, its successor cannot tell whether the switch has ended on the dead members and the former disk. With k above p + 1 it could, because such a commit includes one of the k − 1 others. That was not tried.
 
-**Tests.** `FormerDiskFailureTest.RebuiltRowsStayReadableAfterAFailureBetweenTrialCheckpointAndSwitch`. `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` is an expected failure.
+**Tests.** `FormerDiskFailureTest.RebuiltRowsStayReadableAfterAFailureDuringTheSwitch`. `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` is an expected failure.

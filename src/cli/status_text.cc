@@ -58,7 +58,8 @@ std::string describe_member(const MemberStatus& member) {
     notes.push_back(fmt::format("shares its drive with member {}", fmt::join(member.same_drive_members, ", ")));
   if (!member.incoming_address.empty()) notes.push_back("being copied to " + member.incoming_address);
   if (member.has_abandoned_copy) notes.emplace_back("its copy was abandoned");
-  if (!member.former_address.empty()) notes.push_back("replaces " + member.former_address);
+  if (!member.former_address.empty())
+    notes.push_back((member.state == MemberState::kInSync ? "still needs " : "replaces ") + member.former_address);
   if (member.dirty_bytes > 0) notes.push_back(format_size(member.dirty_bytes) + " to catch up");
   return fmt::format("{}", fmt::join(notes, "; "));
 }

@@ -302,8 +302,10 @@ void Daemon::limit_connection_count(const SetStatus& status) {
   const size_t thread_count = executors.foreground.size() + executors.destage.size() + executors.rebuild.size() + 2;
   // One for each thread and class of traffic, the reservation and a probe.
   const size_t descriptors_per_disk = 2 * thread_count + executors.rebuild.size();
-  // The members and the incoming disk of a copy.
-  const size_t disk_count = std::max(status.members.size(), configuration_.disks.size()) + 1;
+  // The members, their mirrors, and the target of the next copy.
+  size_t disk_count = std::max(status.members.size(), configuration_.disks.size()) + 1;
+  for (const MemberStatus& member : status.members)
+    disk_count += (member.incoming_address.empty() ? 0 : 1) + (member.former_address.empty() ? 0 : 1);
   const size_t reserved_count = kOtherDescriptorCount + kDescriptorsPerThread * thread_count +
                                 descriptors_per_disk * disk_count + status.spare_addresses.size();
   const auto descriptor_limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));

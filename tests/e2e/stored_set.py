@@ -158,7 +158,7 @@ def edit_slots(image, edit_slot):
 
 
 def list_addresses(superblock):
-    disks = superblock.slots + [alternate.disk for alternate in superblock.alternates]
+    disks = superblock.slots + [alternate.disk for alternate in getattr(superblock, "alternates", [])]
     disks += superblock.previous_disks
     drives = superblock.former_drives + superblock.spare_drives
     return [disk.address for disk in disks] + [address for address, *_ in drives] + superblock.spare_addresses
@@ -177,6 +177,12 @@ def remove_addresses(images):
     return [edit_slots(image, edit_slot) for image in images]
 
 
+def list_mirrored_members(superblock):
+    if hasattr(superblock, "alternates"):
+        return [alternate.member for alternate in superblock.alternates]
+    return [slot.mirrored_member for slot in superblock.slots if slot.role]
+
+
 def check_crash_state(reader, format_version):
     """Asserts that the set needs every part of the format."""
     assert not reader.state.is_stopped
@@ -193,7 +199,7 @@ def check_crash_state(reader, format_version):
         assert reader.state.slots[CORRUPTED_MEMBER].checksum_error_count > 0
     if format_version >= 3:
         assert reader.state.hash_secret and reader.state.rotates_lanes
-        assert [alternate.member for alternate in reader.state.alternates] == [REBUILDING_MEMBER]
+        assert list_mirrored_members(reader.state) == [REBUILDING_MEMBER]
     if format_version >= 4:
         assert reader.state.checksums.header_masks
         assert any(header.has_spare_fragment for header in headers)

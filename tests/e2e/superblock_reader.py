@@ -5,7 +5,7 @@ from field_reader import FieldReader, make_list_reader
 LAYOUT_NAMES = ("data_count parity_count strip_block_count extent_stripe_count extent_count segment_block_count "
                 "segment_count state_log_block_count max_request_block_count max_volume_count")
 # The keys of two required fields.
-CHECKPOINT_KEY, CHECKSUMS_KEY = 2 * 7 + 1, 2 * 14 + 1
+CHECKPOINT_KEY, CHECKSUMS_KEY = 2 * 7 + 1, 2 * 13 + 1
 
 read_ints = make_list_reader(FieldReader.read_int)
 read_pairs = make_list_reader(FieldReader.read_pair)
@@ -34,7 +34,8 @@ def read_tagged_member(reader):
     return reader.read_record(
         "disk_uuid confirmed cursor address", "is_out_of_sync is_rebuilding is_offline has_lost_fragments",
         "media_error_count checksum_error_count", "serial_number", "model drive_slot",
-        "is_copy_declined has_abandoned_copy", disk_uuid=FieldReader.read_pair, confirmed=FieldReader.read_pair,
+        "is_copy_declined has_abandoned_copy", "role mirrored_member",
+        disk_uuid=FieldReader.read_pair, confirmed=FieldReader.read_pair,
         **dict.fromkeys(["address", "serial_number", "model", "drive_slot"], FieldReader.read_bytes))
 
 
@@ -58,25 +59,21 @@ def read_tagged_region(reader):
                               erased_disks=read_ints)
 
 
-def read_tagged_alternate(reader):
-    return reader.read_record("member slot_offset is_replacement", "disk", disk=read_tagged_member)
-
-
 def read_tagged_switch(reader):
     return reader.read_struct("member outgoing_disk", outgoing_disk=lambda: read_tagged_member(reader))
 
 
 def read_tagged_checkpoint(reader):
     return flatten_record(reader.read_record(
-        "id", "lease_nanoseconds", "is_stopped", "can_serve", "is_rebuild_paused", "slots", "copied_member",
+        "id", "lease_nanoseconds", "is_stopped", "can_serve", "is_rebuild_paused", "slots",
         "journals", "journal_region", "state_log_length state_log_crc state_log_snapshot_length", "has_bad_blocks",
-        "scrub", "spare_addresses", "checksums", "lineage", "former_drives", "spare_drives", "alternates",
+        "scrub", "spare_addresses", "checksums", "lineage", "former_drives", "spare_drives",
         "log_indexes", "hash_secret", "pending_switches", "previous_disks",
         id=FieldReader.read_pair, slots=make_list_reader(read_tagged_member), journals=read_journal_states,
         journal_region=read_tagged_region, scrub=lambda values: values.read_ints(7),
         spare_addresses=make_list_reader(FieldReader.read_bytes), checksums=read_tagged_checksums,
         lineage=read_lineage, former_drives=read_drives, spare_drives=read_drives,
-        alternates=make_list_reader(read_tagged_alternate), log_indexes=FieldReader.read_bytes,
+        log_indexes=FieldReader.read_bytes,
         hash_secret=FieldReader.read_bytes, pending_switches=make_list_reader(read_tagged_switch),
         previous_disks=read_previous_disks), "journal_region")
 

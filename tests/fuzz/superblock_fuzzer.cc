@@ -47,7 +47,8 @@ void use_superblock(Superblock superblock) {
   describe_checkpoint(superblock.set_uuid, layout, superblock.has_checkpoint() ? checkpoint : Checkpoint{},
                       layout.get_all_members());
   // A controller may find each disk at another address, and the superblock must still fit its slot.
-  for (MemberRecord& record : checkpoint.slots) record.address.resize(kMaxAddressLength);
+  for (MemberRecord& record : checkpoint.slots)
+    record.address.resize(record.role == SlotRole::kPrimary ? kMaxAddressLength : 0);
   const Result<Superblock> decoded = decode_slots(encode_superblock(superblock).get_bytes());
   ECVOL_CHECK(decoded.ok() && encode_value(*decoded) == encode_value(superblock));
 }

@@ -57,31 +57,30 @@ void AbsenceCheck::record_progress(Term& term, const Checkpoint& previous, const
 }
 
 void AbsenceCheck::check_checkpoint(const Checkpoint& checkpoint, const Layout& layout) {
-  const uint32_t member_count = layout.get_member_count();
   Term& term = terms_[checkpoint.id.term];
   if (checkpoint.id <= term.checkpoint.id) return;
   const Checkpoint previous = std::exchange(term.checkpoint, checkpoint);
   if (previous.slots.empty()) return;
   record_progress(term, previous, layout);
-  const bool has_copy_ended = previous.slots.size() > member_count && checkpoint.slots.size() == member_count;
 
-  for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
-    const MemberRecord& record = checkpoint.slots[slot];
-    const uint32_t member = slot < member_count ? slot : checkpoint.copied_member;
-    const bool is_new_disk = !previous.find_slot(record.disk_uuid);
-    const bool is_spare = is_new_disk && std::ranges::count(previous.spare_addresses, record.address) != 0;
-    if (is_spare && slot == layout.get_incoming_slot()) {
-      check_symptom(term, checkpoint.slots[member]);
-    } else if (is_spare) {
+  const auto is_spare = [&](const MemberRecord& record) {
+    return !previous.find_slot(record.disk_uuid) && std::ranges::count(previous.spare_addresses, record.address) != 0;
+  };
+  for (const uint32_t slot : checkpoint.list_slots(SlotRole::kCopyTarget)) {
+    if (is_spare(checkpoint.slots[slot])) check_symptom(term, checkpoint.slots[checkpoint.get_member(slot)]);
+  }
+  for (const uint32_t member : layout.get_all_members()) {
+    const MemberRecord& record = checkpoint.slots[member];
+    if (is_spare(record))
       check_absence(term, previous.slots[member], fmt::format("spare {} replaces member {}", record.address, member));
-    }
-    if (has_copy_ended && record.disk_uuid == previous.slots.back().disk_uuid && record.cursor < layout.get_row_count())
+    const std::optional<uint32_t> target_slot = previous.find_copy_target(member);
+    if (!target_slot || checkpoint.find_copy_target(member)) continue;
+    const MemberRecord& target = previous.slots[*target_slot];
+    if (record.disk_uuid == target.disk_uuid && record.cursor < layout.get_row_count())
       check_absence(term, previous.slots[member], fmt::format("an incomplete copy replaces member {}", member));
     // A copy also ends when it becomes the member, or when the operator gives the member another disk.
-    if (has_copy_ended && slot == previous.copied_member &&
-        (is_spare || record.disk_uuid == previous.slots[slot].disk_uuid)) {
-      check_absence(term, previous.slots.back(), fmt::format("the copy of member {} is cancelled", member));
-    }
+    if (is_spare(record) || record.disk_uuid == previous.slots[member].disk_uuid)
+      check_absence(term, target, fmt::format("the copy of member {} is cancelled", member));
   }
 }
 

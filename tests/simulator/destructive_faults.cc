@@ -55,15 +55,6 @@ Task<> FaultInjector::wait_for_spare(SimulatedDisk& dead_disk, SimulatedDisk& sp
     // A member that another disk has replaced, or that is being copied to one, needs no spare.
     const std::optional<uint32_t> index = find_member_index(dead_disk);
     if (!index || !monitor_.get_status().members[*index].incoming_address.empty()) co_return;
-    // No spare may displace a former disk whose blocks permanently damaged rows need (M13).
-    const std::vector<MemberStatus>& members = monitor_.get_status().members;
-    const auto has_former_disk = [](const MemberStatus& member) { return !member.former_address.empty(); };
-    const bool has_damaged_rows =
-        monitor_.get_status().bad_block_count + monitor_.get_status().unreadable_block_count > 0;
-    if (monitor_.is_data_loss_permitted() && has_damaged_rows &&
-        (has_former_disk(members[*index]) || std::ranges::count_if(members, has_former_disk) == kMaxAlternateCount)) {
-      co_return;
-    }
     if (get_time() > start_time + timeout && !monitor_.was_outage_since(get_time() - timeout)) {
       scheduler_.report_violation("P5: spare {} is unused {} s after {} died; status: {}", spare.get_name(),
                                   to_seconds(get_time() - start_time), dead_disk.get_name(),

@@ -170,7 +170,7 @@ TEST(DiskSwitchTest, AdoptionEndsACopyWhoseTargetIsNotListed) {
 }
 
 // The copy has reached the last row, and has missed fewer writes than its running source.
-TEST(DiskSwitchTest, OnlyALastingOutageSwitchesToAnIncompleteCopy) {
+TEST(DiskSwitchTest, IncompleteCopySuppliesItsRowsInAnOutageWithoutASwitch) {
   ClusterOptions options = limit_rebuild_rate(make_cluster_options(4, 2), 500ms);
   options.engine.spare_timeout = 60s;
   TestSet set(options);
@@ -197,7 +197,8 @@ TEST(DiskSwitchTest, OnlyALastingOutageSwitchesToAnIncompleteCopy) {
   ASSERT_EQ(set.get_status().members[0].address, set.get_cluster().get_address(source));
   set.get_disk(2).power_off();
   set.run_for(500ms);
-  EXPECT_EQ(set.get_status().members[0].address, set.get_cluster().get_address(target));
+  ASSERT_EQ(set.get_status().members[0].incoming_address, set.get_cluster().get_address(target));
+  for (uint64_t block = 64; block < 256; block += 32) EXPECT_EQ(set.read_blocks(volume, block, 32), Status());
 }
 
 void verify_switch_under_load(uint32_t data_count, uint32_t dead_count) {
@@ -230,10 +231,9 @@ TEST(DiskSwitchTest, SwitchIsNoOutageWhilePOthersAreDead) {
   ASSERT_TRUE(set.get_scheduler().run_until(
       [&] {
         was_unavailable |= set.get_status().state == SetState::kUnavailable;
-        return set.get_scheduler().get_counters()["event.copy_finished"] == 1;
+        return has_member_disk(set, 0, target) && set.get_status().state == SetState::kDegraded;
       },
       10s));
-  EXPECT_TRUE(has_member_disk(set, 0, target));
   EXPECT_FALSE(was_unavailable);
 }
 
@@ -271,9 +271,8 @@ TEST(DiskSwitchTest, SourceSuppliesAnUnreadableBlockOfItsCopyWhilePOthersAreDead
   target.add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
   ASSERT_EQ(set.read_blocks(volume, block, 1), Status());
   set.run_for(5s);
-  const Status status = set.read_blocks(volume, block, 1);
-  // journal/bugs/copy-retires-the-only-readable-disk.md
-  expect_known_bug("the source is unused", [&] { EXPECT_EQ(status, Status()) << "the source is unused"; });
+  EXPECT_TRUE(has_member_disk(set, 0, target));
+  EXPECT_EQ(set.read_blocks(volume, block, 1), Status());
 }
 
 TEST(DiskSwitchTest, CompleteCopyMissesNoWriteWhileItsSourceIsOutOfSync) {
@@ -530,9 +529,11 @@ TEST_F(ReplacedDiskTest, WaitingReplacementContinuesWhileItsMemberIsOffline) {
   set_.verify_set();
 }
 
-TEST_F(ReplacedDiskTest, NoSpareReplacesAMemberWhoseFiveDisksAreAllNeeded) {
+TEST_F(ReplacedDiskTest, NoSpareReplacesAMemberWhoseSevenDisksAreAllNeeded) {
+  const Layout layout = read_superblock(original_)->layout;
   std::vector<std::pair<uint64_t, Home>> blocks{find_block(0)};
-  while (blocks.size() <= kMaxAlternateCount) blocks.push_back(find_block(0, blocks.back().first + 1));
+  while (blocks.size() <= layout.get_slot_count() - layout.get_member_count())
+    blocks.push_back(find_block(0, blocks.back().first + 1));
   std::vector<SimulatedDisk*> disks;
   for (const auto& [block, home] : blocks) {
     if (!disks.empty()) set_.replace_member(0);
@@ -547,6 +548,7 @@ TEST_F(ReplacedDiskTest, NoSpareReplacesAMemberWhoseFiveDisksAreAllNeeded) {
   set_.require_ok(set_.call(get_controller().add_spare(cluster_.add_disk())));
   set_.run_for(2 * cluster_.get_options().engine.spare_timeout + 1s);
   EXPECT_EQ(set_.get_status().spare_addresses.size(), 1);
+  EXPECT_EQ(set_.get_scheduler().get_counters()["event.spare_refused"], 1);
   EXPECT_THAT(get_message(set_.call(get_controller().replace_disk(0, cluster_.add_disk(), {}))),
               HasSubstr("damaged rows need"));
   for (SimulatedDisk* disk : disks) disk->power_on();
@@ -601,7 +603,10 @@ TEST(SecondSpareTest, EitherEarlierDiskReturnsAfterWritesAndARestart) {
     set.require_ok(set.write_blocks(volume, 32, 32));
     set.wait_until_destaged();
     SimulatedDisk& returned = does_original_return ? original : first;
+    set.get_cluster().get_disk(spare).power_off();
     returned.power_on();
+    set.run_for(2 * set.get_cluster().get_options().engine.absence_timeout);
+    set.get_cluster().get_disk(spare).power_on();
     set.run_for(2s);
     ASSERT_EQ(set.get_status().members[0].address, set.get_cluster().get_address(returned));
     set.verify_volumes();
@@ -752,7 +757,7 @@ TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {
   EXPECT_GT(set_.get_status().members[0].rebuild->checkpoint_bytes, 0);
 }
 
-TEST_F(ReplacedDiskTest, WaitingReplacementIsNeitherRetiredNorOverwritten) {
+TEST_F(ReplacedDiskTest, SecondCopyTargetIsNeitherRetiredNorOverwritten) {
   set_.remove_member(0);
   set_.replace_member(0);
   set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
@@ -767,7 +772,7 @@ TEST_F(ReplacedDiskTest, WaitingReplacementIsNeitherRetiredNorOverwritten) {
   set_.wait_until([&](const SetStatus& status) { return status.members[1].incoming_address == address; });
   set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
 
-  EXPECT_EQ(set_.get_scheduler().run_task(examine_disk(cluster_.get_connector(), address))->role, DiskRole::kAlternate);
+  EXPECT_EQ(set_.get_scheduler().run_task(examine_disk(cluster_.get_connector(), address))->role, DiskRole::kMember);
   FormatOptions options = cluster_.get_options().format;
   options.data_count = 2;
   options.parity_count = 1;

@@ -25,13 +25,15 @@ class EvictionTest : public testing::Test {
     return options;
   }
 
-  // The disk serves its home writes in order, and each block takes `block_duration`.
+  // The disk serves its home writes in order, and each block takes `block_duration`. Only the first 2,048 blocks of a
+  // request count, because a longer zeroing would end the session of the slowest disk as a stuck request (S1).
   void limit_home_write_rate(uint32_t member, Duration block_duration) {
     set_.get_disk(member).set_delay_function(
         [this, block_duration, idle_time = TimePoint()](const OperationInfo& operation) mutable {
           if (!operation.is_write() || !set_.is_in_stripe_area(operation)) return Duration();
           const TimePoint now = set_.get_scheduler().get_time();
-          idle_time = std::max(idle_time, now) + block_duration * static_cast<int64_t>(operation.block_count);
+          idle_time = std::max(idle_time, now) +
+                      block_duration * std::min<int64_t>(static_cast<int64_t>(operation.block_count), 2048);
           return idle_time - now;
         });
   }

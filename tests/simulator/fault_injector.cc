@@ -47,6 +47,7 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
       {&FaultInjector::replace_working_disk, 3},
       {&FaultInjector::return_replaced_disks, 4},
       {&FaultInjector::interrupt_long_copy, 2},
+      {&FaultInjector::interrupt_former_disk, 4},
       {&FaultInjector::add_media_errors, 4},
       {&FaultInjector::add_failing_sectors, 4},
       {&FaultInjector::degrade_disk, 4},
@@ -73,6 +74,9 @@ Task<> FaultInjector::inject_faults(uint64_t fault_count) {
     } else if (random_.draw_one_in(24)) {
       co_await faults_.join();
       co_await add_transient_media_errors();
+    } else if (random_.draw_one_in(32)) {
+      co_await faults_.join();
+      co_await exercise_mirrors();
     }
     co_await wait_for_disk_operations();
     monitor_.poll_status();

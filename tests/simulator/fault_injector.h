@@ -99,6 +99,14 @@ class FaultInjector {
   Task<> check_stored_parity();
   std::vector<uint64_t> get_written_home_blocks(SimulatedDisk& disk) const;
 
+  // mirror_faults.cc
+  Task<> interrupt_former_disk();
+  Task<> set_rebuild_paused(bool is_paused);
+  Task<> add_mirrors();
+  Task<> verify_mirrored_rows();
+  // No other fault may be in progress.
+  Task<> exercise_mirrors();
+
   // unreadable_faults.cc
   Task<> add_failing_sectors();
   Task<> degrade_disk();

@@ -29,20 +29,15 @@ class FormerDiskFailureTest : public testing::Test {
   }
 
   // Members 1 and 2 are dead, so the switch needs the confirmation of both disks of member 0.
-  void fail_original_after_trial_checkpoint() {
+  void fail_original_during_switch() {
     start_partial_rebuild(75);
     for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
     set_.run_for(1s);
     ASSERT_EQ(set_.read_blocks(volume_, 0, 32), Status());
-    // The slow member delays the confirmation of the sessions, which follows the trial checkpoint.
-    set_.get_disk(3).set_delay_function([](const OperationInfo&) { return Duration(15ms); });
-    const uint64_t sequence = read_superblock(original_)->checkpoint.id.sequence;
     original_.power_on();
     ASSERT_TRUE(set_.get_scheduler().run_until(
-        [&] { return read_superblock(original_)->checkpoint.id.sequence > sequence; }, 3s));
-    set_.run_for(5ms);
+        [this] { return set_.get_scheduler().get_counters()["event.disk_restored"] == 1; }, 3s));
     original_.power_off();
-    set_.get_disk(3).set_delay_function(nullptr);
   }
 
   void restart_after_crash() {
@@ -85,13 +80,11 @@ TEST_F(FormerDiskFailureTest, WriteAfterAFailedSwitchReachesTheReplacement) {
   for (const uint32_t member : {1, 2}) set_.get_disk(member).power_off();
   original_.power_on();
   set_.run_for(3s);
-  const Status status = set_.read_blocks(volume_, 0, 32);
-  // journal/bugs/write-after-a-failed-switch-reaches-neither-disk.md
-  expect_known_bug("neither disk has the write", [&] { EXPECT_EQ(status, Status()) << "neither disk has the write"; });
+  EXPECT_EQ(set_.read_blocks(volume_, 0, 32), Status());
 }
 
-TEST_F(FormerDiskFailureTest, RebuiltRowsStayReadableAfterAFailureBetweenTrialCheckpointAndSwitch) {
-  ASSERT_NO_FATAL_FAILURE(fail_original_after_trial_checkpoint());
+TEST_F(FormerDiskFailureTest, RebuiltRowsStayReadableAfterAFailureDuringTheSwitch) {
+  ASSERT_NO_FATAL_FAILURE(fail_original_during_switch());
   set_.run_for(3s);
   EXPECT_EQ(set_.get_scheduler().get_counters()["event.switch_reverted"], 1);
   EXPECT_EQ(set_.read_blocks(volume_, 0, 32), Status());
@@ -104,7 +97,7 @@ TEST_F(FormerDiskFailureTest, RebuiltRowsStayReadableAfterAFailureBetweenTrialCh
 }
 
 TEST_F(FormerDiskFailureTest, SetStartsAfterACrashBeforeTheSwitchIsReverted) {
-  ASSERT_NO_FATAL_FAILURE(fail_original_after_trial_checkpoint());
+  ASSERT_NO_FATAL_FAILURE(fail_original_during_switch());
   ASSERT_TRUE(set_.get_scheduler().run_until(
       [&] { return !read_superblock(set_.get_disk(4))->checkpoint.pending_switches.empty(); }, 3s));
   restart_after_crash();

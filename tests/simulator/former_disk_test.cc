@@ -97,8 +97,8 @@ TEST_P(FormerDiskTest, SetSurvivesAThirdFailureAfterTwoOriginalsHaveReturned) {
   write_scattered_blocks();
   set_.restart_controller();
   for (const uint32_t member : {1, 2}) set_.get_disk(member).power_on();
-  for (const uint32_t member : {1, 2}) wait_for_disk(member, set_.get_disk(member));
   set_rebuild_paused(false);
+  for (const uint32_t member : {1, 2}) wait_for_disk(member, set_.get_disk(member));
   set_.wait_until([](const SetStatus& status) { return status.tolerated_failure_count == 2; });
   ASSERT_EQ(set_.get_status().members[2].address, cluster_.get_address(set_.get_disk(2)));
   set_.remove_member(3);
@@ -149,12 +149,10 @@ TEST_P(FormerDiskTest, RowsOfBothDisksOfAMemberAreReadableInAnOutage) {
   set_.require_ok(set_.write_blocks(volume_, 0, 8));
   set_.wait_until_destaged();
   return_originals_in_outage();
-  // Otherwise the first original may catch up from the second replacement.
+  // No disk of the two members becomes complete.
   set_rebuild_paused(true);
-  set_.wait_until([&](const SetStatus&) { return set_.get_scheduler().get_counters()["event.disk_restored"] == 2; });
-  set_rebuild_paused(false);
-  // One copy reaches the last row and becomes its member, and the other original catches up from it.
-  set_.run_for(5s);
+  set_.run_for(1s);
+  ASSERT_EQ(set_.get_scheduler().get_counters()["event.disk_restored"], 0);
   set_.verify_volumes();
   set_.get_disk(3).power_on();
   verify_set_after_copies();
@@ -166,8 +164,7 @@ TEST_P(FormerDiskTest, OriginalGetsEveryWriteThatItMissedAcrossCrashes) {
   set_.crash_and_discard_caches();
   set_.restart_controller();
   write_scattered_blocks();
-  original_.power_on();
-  wait_for_disk(1, original_);
+  set_.switch_to_former_disk(1, original_);
   set_.restart_controller();
   set_.require_ok(set_.call(get_controller().cancel_replacement(1)));
   set_.verify_volumes();
@@ -180,8 +177,7 @@ TEST_P(FormerDiskTest, ReplacementKeepsItsCursorWhenTheOriginalReturnsAndFailsAg
   SimulatedDisk& replacement = rebuild_partly(1);
   const uint64_t checkpoint_bytes = get_checkpoint_bytes(1);
   for (int round = 0; round < 2; ++round) {
-    original_.power_on();
-    set_.wait_until([](const SetStatus& status) { return !status.members[1].incoming_address.empty(); });
+    set_.switch_to_former_disk(1, original_);
     write_scattered_blocks();
     EXPECT_EQ(get_checkpoint_bytes(1), checkpoint_bytes);
     original_.power_off();
@@ -191,12 +187,10 @@ TEST_P(FormerDiskTest, ReplacementKeepsItsCursorWhenTheOriginalReturnsAndFailsAg
   verify_set_after_copies();
 }
 
-TEST_P(FormerDiskTest, ResumedCopyGetsTheWritesThatWereQueuedForTheOriginal) {
+TEST_P(FormerDiskTest, ReplacementGetsTheWritesThatAreQueuedForTheOriginal) {
   rebuild_partly(1);
-  // Another copy occupies the incoming slot until the writes are queued.
   set_.require_ok(set_.call(get_controller().replace_disk(0, cluster_.add_disk(), {})));
-  original_.power_on();
-  wait_for_disk(1, original_);
+  set_.switch_to_former_disk(1, original_);
   original_.set_delay_function([&](const OperationInfo& operation) {
     return operation.is_write() && set_.is_in_stripe_area(operation) ? Duration(30ms) : 0ns;
   });
@@ -215,8 +209,7 @@ TEST_P(FormerDiskTest, ResumedCopyGetsTheWritesThatWereQueuedForTheOriginal) {
 // The original holds journal segments from earlier in the same term.
 TEST_P(FormerDiskTest, RecoveryFindsTheFragmentsOfAnOriginalThatHasReturned) {
   rebuild_partly(1);
-  original_.power_on();
-  wait_for_disk(1, original_);
+  set_.switch_to_former_disk(1, original_);
   set_.require_ok(set_.call(get_controller().cancel_replacement(1)));
   set_rebuild_paused(false);
   set_.wait_for_state(SetState::kHealthy);

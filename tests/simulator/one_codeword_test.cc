@@ -318,10 +318,10 @@ TEST_F(OneCodewordTest, WriteIsNotOmittedFromARowWhoseDamageUsesUpTheParity) {
   validity.set_omittable(0, true);
   validity.set_invalidatable(0);
   for (const uint32_t member : {1, 2}) validity.add_mark(member, RowMark::kUnreadable, first_row);
-  EXPECT_FALSE(validity.try_omit(0, {first_row, first_row + 1}));
-  EXPECT_TRUE(validity.try_omit(0, {first_row + 1, first_row + 2}));
+  EXPECT_FALSE(validity.try_omit({0, validity.get_generation(0)}, {first_row, first_row + 1}));
+  EXPECT_TRUE(validity.try_omit({0, validity.get_generation(0)}, {first_row + 1, first_row + 2}));
   validity.complete_repair(1, validity.get_generation(1), RowRange{first_row, first_row + 1});
-  EXPECT_TRUE(validity.try_omit(0, {first_row, first_row + 1}));
+  EXPECT_TRUE(validity.try_omit({0, validity.get_generation(0)}, {first_row, first_row + 1}));
 }
 
 class OtherDiskTest : public OneCodewordTest {

@@ -14,7 +14,8 @@ class OtherDiskJournalTest : public testing::Test {
     set.require_ok(set.call(set.get_controller().set_rebuild_paused(is_paused)));
   }
 
-  // Members 1 and 2 die before the destage of acknowledged writes, and the former disk of member 0 returns.
+  // Members 1 and 2 die before the destage of acknowledged writes, and the former disk of member 0 is its primary
+  // again. Until the switch has its quorum, member 2 only holds the tails.
   void SetUp() override {
     set.remove_member(0);
     replacement = &set.replace_member(0);
@@ -26,14 +27,27 @@ class OtherDiskJournalTest : public testing::Test {
     if (has_other_copy) set.replace_member(5);
     set.require_ok(set.write_blocks(volume, 0, 8));
     set.wait_until_destaged();
+    set.remove_member(1);
+    // A member that is out of sync gets a fragment only if too many others are late.
+    set.set_delay_function(
+        [this](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 10ms : 0ms; });
+    replacement->set_delay_function(nullptr);
+    set.get_disk(2).set_delay_function([this](const OperationInfo& operation) {
+      return operation.is_write() && set.is_in_stripe_area(operation) ? 10s : 0s;
+    });
     for (uint64_t block = 8; block < 16; ++block) set.require_ok(set.write_blocks(volume, block));
-    for (const uint32_t member : {1, 2}) set.get_disk(member).power_off();
-    original.power_on();
+    for (const uint32_t member : {1, 3, 4, 5}) set.get_disk(member).set_delay_function(nullptr);
+    original.set_delay_function(nullptr);
     run_until_crash();
     set.crash_controller();
   }
+  void power_off_second_member() {
+    set.get_disk(2).power_off();
+    set.get_disk(2).set_delay_function(nullptr);
+  }
   virtual void run_until_crash() {
-    set.wait_until([](const SetStatus& status) { return !status.members[0].incoming_address.empty(); });
+    set.switch_to_former_disk(0, original);
+    power_off_second_member();
     set.run_for(200ms);
   }
   void expect_waiting_takeover() {
@@ -56,7 +70,7 @@ class OtherDiskJournalTest : public testing::Test {
   VolumeModel& volume = set.create_full_volume();
   SimulatedDisk& original = set.get_disk(0);
   SimulatedDisk* replacement = nullptr;
-  bool has_other_copy = false;  // It occupies the incoming slot, so the replacement stays an alternate.
+  bool has_other_copy = false;
 };
 
 TEST_F(OtherDiskJournalTest, ReplacementSuppliesTheFragments) {
@@ -131,20 +145,23 @@ TEST_F(UnlistedDiskJournalTest, StatusNamesTheReplacementUntilItIsScanned) {
   verify_takeover();
 }
 
-// The controller crashes while the replacement is still an alternate.
+// The controller crashes before the replacement has a session as a mirror.
 class UnscannedDiskJournalTest : public OtherDiskJournalTest, public testing::WithParamInterface<bool> {
  protected:
   UnscannedDiskJournalTest() { has_other_copy = GetParam(); }
 
   void run_until_crash() override {
+    replacement->power_off();
+    original.power_on();
     const auto is_exchange_stored = [this](uint32_t member) {
-      return std::ranges::any_of(read_superblock(set.get_disk(member))->checkpoint.alternates,
-                                 &AlternateRecord::is_replacement);
+      return read_superblock(set.get_disk(member))->checkpoint.find_copy_target(0).has_value();
     };
     for (int step = 0; !std::ranges::all_of(std::array{3U, 4U, 5U}, is_exchange_stored); ++step) {
       ASSERT_LT(step, 20'000);
       set.run_for(100us);
     }
+    power_off_second_member();
+    replacement->power_on();
   }
 };
 
@@ -175,6 +192,8 @@ class FinishedCopyJournalTest : public OtherDiskJournalTest, public testing::Wit
     ASSERT_TRUE(read_superblock(set.get_disk(3))->checkpoint.slots[0].has_lost_fragments);
     const auto is_reported = [this] { return set.get_scheduler().get_counters()["event.copy_finished"] == 1; };
     if (!GetParam()) return;
+    // The source is released only when the set has a spare member.
+    set.get_disk(1).power_on();
     ASSERT_TRUE(set.get_scheduler().run_until(is_reported, 30s));
     original.power_off();
   }

@@ -1,4 +1,4 @@
-// A takeover loads the rows of the checksum log that need a member's other disk (K7, M13).
+// A takeover loads the rows of the checksum log that need a member's mirror (K7, M13).
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
@@ -42,11 +42,6 @@ class OtherDiskLogTest : public testing::TestWithParam<uint32_t> {
     }
   }
 
-  void wait_for_restoration() {
-    set_.wait_until([&](const SetStatus&) { return set_.get_scheduler().get_counters()["event.disk_restored"] == 1; });
-    set_.run_for(200ms);
-  }
-
   void power_off_other_members() {
     for (const uint32_t member : other_members_) set_.get_disk(member).power_off();
   }
@@ -74,9 +69,9 @@ INSTANTIATE_TEST_SUITE_P(Members, OtherDiskLogTest, testing::Values(0, 3));
 
 TEST_P(OtherDiskLogTest, ReplacementSuppliesTheRowsThatTheReturnedOriginalMissed) {
   write_without_original();
+  set_.switch_to_former_disk(member_, original_);
   power_off_other_members();
-  original_.power_on();
-  wait_for_restoration();
+  set_.run_for(200ms);
   set_.crash_controller();
   set_.start_controller();
   verify_takeover();
@@ -84,9 +79,9 @@ TEST_P(OtherDiskLogTest, ReplacementSuppliesTheRowsThatTheReturnedOriginalMissed
 
 TEST_P(OtherDiskLogTest, RowsOfTheReplacementDoNotWaitForTheDeadMembers) {
   write_without_original();
+  set_.switch_to_former_disk(member_, original_);
   power_off_other_members();
-  original_.power_on();
-  wait_for_restoration();
+  set_.run_for(200ms);
   set_.crash_controller();
   set_.start_controller();
   set_.wait_until([](const SetStatus& status) { return status.is_active; });
@@ -100,8 +95,8 @@ TEST_P(OtherDiskLogTest, TakeoverWaitsForAnAbsentReplacement) {
   set_.remove_member(other_members_[0]);
   write_first_blocks();
   set_.get_disk(other_members_[0]).power_on();
-  original_.power_on();
-  wait_for_restoration();
+  set_.switch_to_former_disk(member_, original_);
+  set_.run_for(200ms);
   set_.crash_controller();
   // Two members have missed the log's last row, and a third has a wrong block in it.
   const Superblock superblock = read_superblock(original_).value();

@@ -7,8 +7,8 @@ namespace ecvol::simulator {
 namespace {
 
 // Member 0 is being rebuilt. The row of `block_` is behind its cursor, with parity on it and on member 1, and with
-// unchanged data on members 3 and 4.
-class OtherDiskReplayTest : public testing::Test {
+// unchanged data on members 3 and 4. The parameter says whether the former disk is the primary in the outage.
+class OtherDiskReplayTest : public testing::TestWithParam<bool> {
  protected:
   OtherDiskReplayTest() {
     set_.remove_member(0);
@@ -43,25 +43,24 @@ class OtherDiskReplayTest : public testing::Test {
     });
   }
 
-  // Members 3 and 4 die `delay` after the destage of `block_` begins, and the former disk of member 0 returns.
-  void restore_disk_in_outage(Duration delay = {}) {
+  // Members 3 and 4 die `delay` after the destage of `block_` begins, and the former disk of member 0 returns. If it
+  // `is_primary`, the replacement is absent until the switch, and misses a write that it has not settled by then.
+  void restore_disk_in_outage(bool is_primary, Duration delay) {
     set_.get_disk(1).set_delay_function([this](const OperationInfo& operation) {
       has_written_parity_ |= operation.is_write() && set_.is_in_volume_area(operation);
       return Duration::zero();
     });
+    // Member 4 holds the tails, and gives the switch its quorum.
+    delay_home_writes(set_.get_disk(4));
     set_.require_ok(set_.write_blocks(volume_, block_));
     ASSERT_TRUE(set_.get_scheduler().run_until([this] { return has_written_parity_; }, 5s));
     set_.run_for(delay);
-    for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
-    // The catch-up cannot finish before verify_catch_up().
-    delay_home_writes(original_);
+    set_.get_disk(3).power_off();
+    if (is_primary) set_.switch_to_former_disk(0, original_);
+    set_.get_disk(4).power_off();
+    if (is_primary) return;
     original_.power_on();
-    const auto is_restored = [this] { return set_.get_scheduler().get_counters()["event.disk_restored"] == 1; };
-    ASSERT_TRUE(set_.get_scheduler().run_until(is_restored, 5s));
-    const auto is_stored = [this] {
-      return read_superblock(set_.get_disk(1))->checkpoint.slots[0].disk_uuid == read_superblock(original_)->disk_uuid;
-    };
-    ASSERT_TRUE(set_.get_scheduler().run_until(is_stored, 5s));
+    set_.wait_for_session(original_);
   }
 
   void replay_journal() {
@@ -72,7 +71,6 @@ class OtherDiskReplayTest : public testing::Test {
   }
 
   void verify_catch_up() {
-    original_.set_delay_function({});
     set_rebuild_paused(false);
     set_.run_for(5s);
     ASSERT_TRUE(is_serving(set_.get_status())) << describe_status(set_.get_status());
@@ -87,38 +85,34 @@ class OtherDiskReplayTest : public testing::Test {
   bool has_written_parity_ = false;
 };
 
-TEST_F(OtherDiskReplayTest, AlternateSuppliesAWitnessedParity) {
-  restore_disk_in_outage();
+INSTANTIATE_TEST_SUITE_P(IsFormerDiskThePrimary, OtherDiskReplayTest, testing::Bool());
+
+using FormerDiskCatchUpTest = OtherDiskReplayTest;
+
+TEST_P(OtherDiskReplayTest, ReplacementSuppliesAWitnessedParity) {
+  restore_disk_in_outage(GetParam(), GetParam() ? 25ms : 0ms);
   replay_journal();
   verify_catch_up();
 }
 
-TEST_F(OtherDiskReplayTest, CopyTargetSuppliesAWitnessedParity) {
-  restore_disk_in_outage();
-  const auto is_copy_stored = [this] { return read_superblock(set_.get_disk(1))->checkpoint.alternates.empty(); };
-  ASSERT_TRUE(set_.get_scheduler().run_until(is_copy_stored, 5s));
-  replay_journal();
-  verify_catch_up();
-}
-
-TEST_F(OtherDiskReplayTest, SecondReplayFindsTheParityThatTheFirstMadeDirty) {
-  restore_disk_in_outage();
+TEST_P(OtherDiskReplayTest, SecondReplayFindsTheParityThatTheFirstMadeDirty) {
+  restore_disk_in_outage(GetParam(), GetParam() ? 25ms : 0ms);
   replay_journal();
   replay_journal();
   verify_catch_up();
 }
 
-TEST_F(OtherDiskReplayTest, FormerDiskGetsAWriteThatTheReplacementHadNotSettled) {
+TEST_P(OtherDiskReplayTest, FormerDiskGetsAWriteThatTheReplacementHadNotSettled) {
   delay_home_writes(set_.get_disk(0));
-  restore_disk_in_outage(25ms);
+  restore_disk_in_outage(GetParam(), 25ms);
   set_.run_for(200ms);
   verify_catch_up();
 }
 
-TEST_F(OtherDiskReplayTest, ReplayUpdatesTheOldParityOfTheReplacement) {
+TEST_F(FormerDiskCatchUpTest, ReplayUpdatesTheOldParityOfTheReplacement) {
   SimulatedDisk& replacement = set_.get_disk(0);
   delay_home_writes(replacement);
-  restore_disk_in_outage(25ms);
+  restore_disk_in_outage(/*is_primary=*/false, 25ms);
   replacement.discard_pending_writes();
   original_.discard_pending_writes();
   replay_journal();
@@ -126,7 +120,7 @@ TEST_F(OtherDiskReplayTest, ReplayUpdatesTheOldParityOfTheReplacement) {
 }
 
 // The data waits for a parity whose member can be left out only after the catch-up (M3, W1).
-TEST_F(OtherDiskReplayTest, CatchUpEndsWhileABlockOfTheFormerDiskIsHeld) {
+TEST_F(FormerDiskCatchUpTest, CatchUpEndsWhileABlockOfTheFormerDiskIsHeld) {
   set_.require_ok(set_.write_blocks(volume_, member_block_));
   set_.wait_until_destaged();
   for (const uint32_t member : {3, 4}) delay_home_writes(set_.get_disk(member));
@@ -134,7 +128,7 @@ TEST_F(OtherDiskReplayTest, CatchUpEndsWhileABlockOfTheFormerDiskIsHeld) {
   set_.run_for(25ms);
   for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
   original_.power_on();
-  set_.wait_until([](const SetStatus& status) { return !status.members[0].incoming_address.empty(); });
+  set_.wait_for_session(original_);
   set_rebuild_paused(false);
   set_.wait_until(is_serving);
   // The end of the copy would end the outage too.
@@ -142,12 +136,14 @@ TEST_F(OtherDiskReplayTest, CatchUpEndsWhileABlockOfTheFormerDiskIsHeld) {
   verify_catch_up();
 }
 
-TEST_F(OtherDiskReplayTest, WriteDuringTheSwitchReachesOneOfTheDisks) {
+TEST_F(FormerDiskCatchUpTest, WriteDuringTheSwitchReachesOneOfTheDisks) {
   original_.power_on();
+  set_rebuild_paused(false);
   for (int count = 0; set_.get_status().members[0].incoming_address.empty(); ++count) {
     ASSERT_LT(count, 10'000);
     set_.require_ok(set_.write_blocks(volume_, count % 16));
   }
+  set_rebuild_paused(true);
   set_.wait_until_destaged();
   for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
   verify_catch_up();

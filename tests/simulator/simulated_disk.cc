@@ -65,6 +65,7 @@ struct SimulatedDisk::Operation : OperationInfo {
   DiskRequest* request = nullptr;  // Null once it is completed.
   bool force_unit_access = false;
   bool is_late = false;
+  bool is_discarded = false;  // It never executes after its connection is lost.
   std::vector<Block> blocks;
   std::optional<ReadFault> read_fault;
   uint64_t write_serial = 0;
@@ -216,6 +217,10 @@ void SimulatedDisk::replace_reservation(uint64_t key) {
   std::fill(has_outstanding_write_.begin(), has_outstanding_write_.end(), false);
 }
 
+void SimulatedDisk::discard_pending_writes() {
+  for (const OperationPointer& write : std::exchange(pending_writes_, {})) write->is_discarded = true;
+}
+
 void SimulatedDisk::abort_pending_writes() {
   for (const OperationPointer& write : std::exchange(pending_writes_, {})) {
     if (random_.draw_one_in(3)) apply_write(*write, /*is_torn=*/true);
@@ -305,6 +310,7 @@ void SimulatedDisk::receive_operation(const OperationPointer& operation) {
     ++scheduler_.get_counters()["disk.held_requests"];
     return held_operations_.push_back(operation);
   }
+  if (session.is_closed && operation->is_discarded) return;
   if (session.is_closed && !std::exchange(operation->is_late, true)) {
     if (!operation->is_write() || random_.draw_one_in(3)) return;
     const Duration delay = random_.draw_one_in(2) ? random_.draw_duration({}, kMaxLateWriteDelay) : Duration();

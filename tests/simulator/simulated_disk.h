@@ -65,7 +65,7 @@ class SimulatedDisk {
   // Drops the connections, and keeps, drops or tears each volatile write. Connections are refused until power_on().
   void power_off();
   // Drops the writes that are in transit. A power loss would complete or tear some of them.
-  void discard_pending_writes() { pending_writes_.clear(); }
+  void discard_pending_writes();
   bool is_powered() const { return is_powered_; }
   void power_on() { is_powered_ = true; }
   // Restarts the disk with the content of `image`, which is blank if `image` is empty, and with no reservation.

@@ -222,6 +222,21 @@ SimulatedDisk& TestSet::replace_member(uint32_t index, Controller::ReplaceOption
   return get_disk(index);
 }
 
+void TestSet::switch_to_former_disk(uint32_t index, SimulatedDisk& former_disk) {
+  get_disk(index).power_off();
+  former_disk.power_on();
+  wait_until([&](const SetStatus& status) {
+    return status.members[index].address == cluster_.get_address(former_disk) && status.members[index].is_reachable;
+  });
+  get_disk(index).power_on();
+  wait_for_session(get_disk(index));
+}
+
+void TestSet::wait_for_session(SimulatedDisk& disk) {
+  const CheckpointId id = read_superblock(disk).value().checkpoint.id;
+  wait_until([&](const SetStatus&) { return read_superblock(disk).value().checkpoint.id > id; });
+}
+
 void TestSet::complete_scrub() {
   const uint64_t completed_count = get_status().scrub.completed_count;
   require_ok(call(get_controller().start_scrub(1)));

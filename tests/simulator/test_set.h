@@ -87,6 +87,10 @@ class TestSet {
   // Powers the member's disk off and waits until it is absent.
   void remove_member(uint32_t index);
   SimulatedDisk& replace_member(uint32_t index, Controller::ReplaceOptions options = {});
+  // Makes `former_disk` the primary before it has caught up, by an absence of the member's replacement.
+  void switch_to_former_disk(uint32_t index, SimulatedDisk& former_disk);
+  // Waits until `disk` has stored a new checkpoint, and so has a session.
+  void wait_for_session(SimulatedDisk& disk);
   void complete_scrub();
 
   void verify_volumes();

@@ -565,6 +565,7 @@ TEST_P(ReplacedDistrustedMemberTest, DiscardBelievesNoneOfItsBytes) {
   set.wait_until([&](const SetStatus& status) {
     return status.state == SetState::kHealthy && status.members[0].address == address;
   });
+  set.require_ok(set.call(set.get_controller().set_disk_online(0, "")));
   if (GetParam() == Replacement::kRebuildWithRestart) set.restart_controller();
   set.run_for(1s);
   EXPECT_GT(discard_bad_blocks(set).distrusted_row_count, 0);

@@ -1,6 +1,21 @@
 #include "engine/array/array.h"
 
 namespace ecvol {
+namespace {
+
+std::string describe_disk(uint32_t member, uint32_t slot) {
+  return fmt::format("{}member {}", slot == member ? "" : "a mirror of ", member);
+}
+
+}  // namespace
+
+Task<Block> read_slot_block(Channels& channels, uint32_t slot, SessionId session_id, uint64_t offset) {
+  const Block block = Block::allocate();
+  MemberIo io{.offset = offset};
+  io.add_block(block);
+  const Status status = co_await channels.execute(slot, session_id, std::move(io));
+  co_return status.ok() ? block : Block();
+}
 
 // The home writes of one publication or zeroing. The held parts start when all others are flushed (W1).
 struct Array::WriteBatch {
@@ -34,28 +49,16 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
   context.scope.watch(checksum_queue.changed);
   context.scope.watch(checksums_loaded);
   context.scope.watch(damage_marked);
-  // If the incoming disk has become the member, it needs these writes. Otherwise they are only repeated.
-  const auto forward = [this](HomeWrites writes) {
-    writes.copy = {};
-    const uint32_t member = writes.member;
-    post_writes(member, std::move(writes));
-  };
+  // The disk that has left a slot may be in another one now. The member's other disks only get the writes again.
+  const auto forward = [this](HomeWrites writes) { post_to_disks(std::move(writes)); };
   for (uint32_t slot = 0; slot < context.layout.get_slot_count(); ++slot) {
-    writers_.push_back(std::make_unique<HomeWriter>(context, sessions, validity, checkpointer, overlay, locks,
+    writers_.push_back(std::make_unique<HomeWriter>(context, sessions, validity, checkpointer, overlay,
                                                     *writer_channels[slot % writer_channels.size()], slot, forward));
   }
 }
 
 void Array::start() {
   for (const auto& writer : writers_) writer->start();
-}
-
-// A copy that resumes between the first two tests may not have tracked the omission (M13).
-bool Array::try_omit_parity(uint64_t row, uint32_t member) {
-  if (validity.has_tracking_slot(member) && row < validity.get_cursor(member) && !validity.omits_all_writes(member))
-    return false;
-  return !is_being_copied(sessions, member) && overlay.try_omit_parity(row, member) &&
-         !is_being_copied(sessions, member);
 }
 
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled,
@@ -102,7 +105,6 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
     }
   }
   for (const RowUpdate& update : updates) overlay.prefetch_update(update);
-  if (!is_replayed) clear_incoming_damage(updates);
   for (const RowUpdate& update : updates) {
     ECVOL_CHECK(
         update.row < layout.get_row_count() && layout.get_parity_positions().contains_all(update.witnessed_parities),
@@ -110,10 +112,7 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
     overlay.publish_row(update, batch.id, is_replayed, batch.progress);
     for (const auto& [position, block] : update.blocks) {
       const uint32_t member = layout.get_member(update.row, position);
-      if (!block && is_replayed) invalidate_other_disks(update.row, member);
       if (!block) continue;
-      if (has_other_disk(sessions, validity, member))
-        validity.validate_pending_block(member, update.row, /*is_row_locked=*/true);
       const bool is_held = position < layout.data_count && !update.witnessed_parities.is_empty();
       auto& writes = (is_held ? batch.held_parts : batch.parts)[member].writes;
       if (writes.empty()) writes.reserve(3 * updates.size() / layout.get_member_count());
@@ -123,27 +122,6 @@ void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replay
   }
   for (std::vector<HomeWrites>* parts : {&batch.parts, &batch.held_parts})
     std::erase_if(*parts, [](const HomeWrites& part) { return part.writes.empty(); });
-}
-
-// A replay omits a parity that is invalid on its member, but it may be valid on the member's other disks (M13).
-void Array::invalidate_other_disks(uint64_t row, uint32_t member) {
-  validity.track_omission(member, row);
-  const uint32_t incoming_slot = context.layout.get_incoming_slot();
-  if (is_being_copied(sessions, member) && row < validity.get_cursor(incoming_slot))
-    validity.add_mark(incoming_slot, RowMark::kRepairable, row);
-}
-
-// The incoming disk gets the copied member's new blocks too.
-void Array::clear_incoming_damage(const std::vector<RowUpdate>& updates) {
-  const uint32_t slot = context.layout.get_incoming_slot();
-  if (validity.count_marks(slot, RowMark::kRepairable) == 0) return;
-  const uint32_t member = sessions.incoming_copy.load().member;
-  for (const RowUpdate& update : updates) {
-    for (const auto& [position, block] : update.blocks) {
-      if (block && !update.is_rejournaled && context.layout.get_member(update.row, position) == member)
-        validity.clear_damage(slot, {update.row, update.row + 1});
-    }
-  }
 }
 
 void Array::start_batch(const BatchPointer& batch, std::vector<LogRecord> records) {
@@ -156,7 +134,7 @@ void Array::start_batch(const BatchPointer& batch, std::vector<LogRecord> record
 
 void Array::distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts) {
   batch->unflushed_count = 1;
-  const auto post_part = [&](uint32_t slot, HomeWrites part) {
+  for (HomeWrites& part : parts) {
     ++batch->unsettled_count;
     ++batch->unflushed_count;
     part.on_flushed = [this, batch](bool has_omission) {
@@ -165,17 +143,7 @@ void Array::distribute_writes(const BatchPointer& batch, std::vector<HomeWrites>
     };
     part.on_settled = [batch] { batch->finish_part(); };
     part.on_held = batch->on_held;
-    post_writes(slot, std::move(part));
-  };
-  for (HomeWrites& part : parts) {
-    const uint32_t member = part.member;
-    // This precedes the test for a copy, so one that resumes later waits for the write (M13).
-    part.pending_token = sessions.get_pending_writes(member).add_write();
-    const IncomingCopy copy = sessions.incoming_copy;
-    if (copy.serial != 0 && copy.member == member)
-      post_part(context.layout.get_incoming_slot(), {member, part.batch_id, part.writes, part.zeroed_rows, copy,
-                                                     nullptr, nullptr, PendingWrites::copy_token(part.pending_token)});
-    post_part(member, std::move(part));
+    post_to_disks(std::move(part));
   }
   finish_flush(batch);
 }
@@ -198,13 +166,44 @@ Task<> Array::release_after_checkpoint(BatchPointer batch) {
 }
 
 void Array::release_data(const BatchPointer& batch) {
-  // This precedes the test for a copy: one that starts later gets the blocks from its windows.
+  // This precedes the list of the disks: a mirror that is added later gets the blocks from its windows.
   batch->progress->is_data_released = true;
   distribute_writes(batch, std::exchange(batch->held_parts, {}));
 }
 
-void Array::post_writes(uint32_t slot, HomeWrites writes) {
-  HomeWriter& writer = *writers_[slot];
+void Array::post_to_disks(HomeWrites writes) {
+  const absl::InlinedVector<DiskReference, 1> disks = validity.list_disks(writes.member);
+  if (disks.size() == 1) return post_writes(disks.front(), std::move(writes));
+  struct Join {
+    absl::AnyInvocable<void(bool has_omission)> on_flushed;  // Null for forwarded writes that were flushed before.
+    Callback on_settled;
+    std::atomic<size_t> unflushed_count;
+    std::atomic<size_t> unsettled_count;
+    std::atomic<bool> has_omission = false;
+  };
+  const auto join =
+      std::make_shared<Join>(std::move(writes.on_flushed), std::move(writes.on_settled), disks.size(), disks.size());
+  for (const DiskReference& disk : disks) {
+    HomeWrites copy{.member = writes.member,
+                    .batch_id = writes.batch_id,
+                    .writes = writes.writes,
+                    .zeroed_rows = writes.zeroed_rows};
+    // A replay solves the parity from the primaries, and then writes it to the mirrors again (W1).
+    copy.on_flushed = [join, is_primary = disk.slot == writes.member](bool has_omission) {
+      if (has_omission && is_primary) join->has_omission = true;
+      if (--join->unflushed_count == 0 && join->on_flushed) join->on_flushed(join->has_omission);
+    };
+    copy.on_settled = [join] {
+      if (--join->unsettled_count == 0) join->on_settled();
+    };
+    copy.on_held = writes.on_held;
+    post_writes(disk, std::move(copy));
+  }
+}
+
+void Array::post_writes(DiskReference disk, HomeWrites writes) {
+  writes.generation = disk.generation;
+  HomeWriter& writer = *writers_[disk.slot];
   writer.get_executor().post(
       [&writer, writes = std::move(writes), entry = context.scope.get_tasks().enter()]() mutable {
         writer.enqueue_writes(std::move(writes));
@@ -245,34 +244,40 @@ Task<> Array::zero_rows(std::vector<RowRange> ranges) {
   co_await context.scope.wait_until(zeroed_, [&] { return is_settled->load(); });
 }
 
-void Array::report_media_error(uint64_t row, uint32_t member, uint32_t version, SessionId session_id) {
-  if (sessions.get_session_id(member) != session_id ||
-      !overlay.try_mark_invalid(row, context.layout.get_position(row, member), version, RowMark::kUnreadable)) {
+void Array::report_media_error(uint64_t row, uint32_t slot, uint32_t version, SessionId session_id) {
+  const uint32_t member = validity.get_member(slot);
+  if (sessions.get_session_id(slot) != session_id ||
+      !overlay.try_mark_invalid(row, context.layout.get_position(row, member), version, RowMark::kUnreadable,
+                                /*marks_published=*/false, slot)) {
     return;
   }
-  if (validity.count_marks(member, RowMark::kRepairable) == 1) {
-    context.emit_event(EventSeverity::kWarning, "media_error", "member {} cannot read the block at offset {}", member,
-                       context.layout.get_row_offset(row));
+  if (validity.count_marks(slot, RowMark::kRepairable) == 1) {
+    context.emit_event(EventSeverity::kWarning, "media_error", "{} cannot read the block at offset {}",
+                       describe_disk(member, slot), context.layout.get_row_offset(row));
   }
   damage_marked.notify_all();
 }
 
-bool Array::report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published,
-                              const uint8_t* stored_block) {
+bool Array::report_corruption(const RowSnapshot& source, uint32_t position, std::optional<uint32_t> version,
+                              bool is_published, const uint8_t* stored_block) {
   ECVOL_CHECK(!is_published || position >= context.layout.data_count);
+  const uint64_t row = source.row;
   const uint32_t member = context.layout.get_member(row, position);
+  const uint32_t slot = is_published ? member : source.get_slot(context.layout, position);
+  // Every disk of the member gets a published block.
+  if (is_published) validity.invalidate_mirrors(member, row);
   if (get_extent_state(row / context.layout.get_extent_row_count()) == ExtentState::kFreeing ||
-      validity.get_invalid_members(row).contains(member) ||
-      !overlay.try_mark_invalid(row, position, version, RowMark::kRepairable, is_published)) {
+      !validity.is_block_valid(slot, row) ||
+      !overlay.try_mark_invalid(row, position, version, RowMark::kRepairable, is_published, slot)) {
     return false;
   }
   if (stored_block == nullptr || !checksums.may_be_from_earlier_merge({row, position}, stored_block))
     checksums.suspect_member(member, row);
-  const uint64_t error_count = ++sessions.get_statistics(member).checksum_error_count;
+  const uint64_t error_count = ++sessions.get_statistics(slot).checksum_error_count;
   if (std::has_single_bit(error_count)) {
     context.emit_event(EventSeverity::kWarning, "checksum_error",
-                       "member {} has a wrong {} block at offset {}, which is being repaired; it has had {} in all",
-                       member, position < context.layout.data_count ? "data" : "parity",
+                       "{} has a wrong {} block at offset {}, which is being repaired; it has had {} in all",
+                       describe_disk(member, slot), position < context.layout.data_count ? "data" : "parity",
                        context.layout.get_row_offset(row), error_count);
   }
   checkpointer.request_checkpoint(Urgency::kNextInterval);

@@ -19,10 +19,8 @@ enum class ExtentState : uint8_t {
   kFreeing,    // Its content does not matter and its parity may be wrong.
 };
 
-// Reads `rows` without a session from the alternate or incoming disk of `member` in `slot`, on any executor. A block
-// that could not be read is null.
-using AlternateReader =
-    std::function<Task<std::vector<Block>>(uint32_t member, uint32_t slot, std::vector<uint64_t> rows)>;
+// Reads one block without any check. Returns null if that fails.
+Task<Block> read_slot_block(Channels& channels, uint32_t slot, SessionId session_id, uint64_t offset);
 
 // Thread-safe.
 class Array {
@@ -42,8 +40,6 @@ class Array {
     __builtin_prefetch(&extent_states_[row / context.layout.get_extent_row_count()]);
   }
 
-  // Whether a destage may leave out the member's block of `row`. If so, the block is invalid afterwards.
-  bool try_omit_parity(uint64_t row, uint32_t member);
   // Publishes rows whose intent is durable (J2), in row order, and queues their home writes. The caller holds the rows.
   // `on_settled` keeps `updates` alive, and is called on any executor. The rows stay in the overlay until its
   // remove_rows() gets the returned id. They are settled only when their checksum entries are in the log, too (K1).
@@ -56,13 +52,11 @@ class Array {
   // Zeroes rows of freeing extents on every member, and returns when that is settled or the scope stops.
   Task<> zero_rows(std::vector<RowRange> ranges);
   // Has the block repaired, unless it has changed since `version` or its session has ended.
-  void report_media_error(uint64_t row, uint32_t member, uint32_t version, SessionId session_id);
+  void report_media_error(uint64_t row, uint32_t slot, uint32_t version, SessionId session_id);
   // The same for a block that was read and is wrong. `is_published` says that it came from the overlay: a
   // read-modify-write carries an error of the old parity into the new one.
-  bool report_corruption(uint64_t row, uint32_t position, std::optional<uint32_t> version, bool is_published,
-                         const uint8_t* stored_block = nullptr);
-  // For a change of the member's block that its incoming disk and its alternate do not get.
-  void invalidate_other_disks(uint64_t row, uint32_t member);
+  bool report_corruption(const RowSnapshot& source, uint32_t position, std::optional<uint32_t> version,
+                         bool is_published, const uint8_t* stored_block = nullptr);
   // The positions among `positions` that have `mark`.
   BitMask get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const;
 
@@ -80,20 +74,19 @@ class Array {
   // When a reader last waited for a row that the connected members cannot supply.
   std::atomic<TimePoint> blocked_read_time = TimePoint::min();
   Notifier checksums_loaded;
-  AlternateReader read_alternate;  // Is set before the replay.
 
  private:
   struct WriteBatch;
   using BatchPointer = std::shared_ptr<WriteBatch>;
 
   void publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch);
-  void clear_incoming_damage(const std::vector<RowUpdate>& updates);
   void start_batch(const BatchPointer& batch, std::vector<LogRecord> records);
   void distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts);
   void finish_flush(const BatchPointer& batch);
   Task<> release_after_checkpoint(BatchPointer batch);
   void release_data(const BatchPointer& batch);
-  void post_writes(uint32_t slot, HomeWrites writes);
+  void post_to_disks(HomeWrites writes);
+  void post_writes(DiskReference disk, HomeWrites writes);
 
   std::vector<std::atomic<ExtentState>> extent_states_;
   std::vector<std::unique_ptr<HomeWriter>> writers_;

@@ -18,24 +18,13 @@ constexpr int kResponsiveIdleDivisor = 16;
 
 }  // namespace
 
-bool is_being_copied(const Sessions& sessions, uint32_t member) {
-  const IncomingCopy copy = sessions.incoming_copy;
-  return copy.serial != 0 && copy.member == member;
-}
-
-bool has_other_disk(const Sessions& sessions, const Validity& validity, uint32_t member) {
-  return validity.has_tracking_slot(member) || is_being_copied(sessions, member);
-}
-
 HomeWriter::HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer,
-                       Overlay& overlay, RowLocks& locks, Channels& channels, uint32_t slot,
-                       std::function<void(HomeWrites)> forward)
+                       Overlay& overlay, Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward)
     : context_(context),
       sessions_(sessions),
       validity_(validity),
       checkpointer_(checkpointer),
       overlay_(overlay),
-      locks_(locks),
       channels_(channels),
       slot_(slot),
       forward_(std::move(forward)) {
@@ -54,9 +43,7 @@ void HomeWriter::start() {
 }
 
 void HomeWriter::enqueue_writes(HomeWrites writes) {
-  if (has_other_disk(sessions_, validity_, slot_)) {
-    for (const HomeWrites::Write& write : writes.writes) validate_block(write.row, writes.batch_id);
-  }
+  if (writes.generation != validity_.get_generation(slot_)) return forward_(std::move(writes));
   queued_.push_back({.content = std::move(writes), .start_time = get_time()});
   publish_lag();
   wake_.notify_all();
@@ -75,12 +62,11 @@ Task<> HomeWriter::write_items() {
   while (true) {
     const uint64_t ticket = wake_.get_ticket();
     if (context_.scope.is_stopped()) co_return;
-    // A switch ends the session before it changes the generation, so all items are queued when that change is seen.
-    const uint64_t generation = validity_.get_generation(slot_);
+    // A disk loses its session before it leaves the slot, and the next disk gets one only afterwards. So the session is
+    // read first, and no item reaches another disk than its own.
     if (const SessionId session_id = sessions_.get_session_id(slot_); session_id != session_id_)
       restart_items(session_id);
-    if (std::exchange(generation_, generation) != generation) validate_pending_blocks();
-    if (slot_ == context_.layout.get_incoming_slot()) forward_stale_items();
+    forward_stale_items();
     update_tail_hold(session_id_ == kNoSession && omit_items());
     const bool is_flush_due = !written_.empty() && get_time() >= flush_time;
     if (session_id_ == kNoSession && !queued_.empty()) {
@@ -173,6 +159,7 @@ bool HomeWriter::is_waiting_for_disk(TimePoint time, uint64_t committed_sequence
 }
 
 void HomeWriter::restart_items(SessionId session_id) {
+  generation_.reset();
   session_id_ = session_id;
   has_reported_hold_ = false;
   for (std::deque<Item>* items : {&written_, &flushed_}) {
@@ -188,32 +175,17 @@ void HomeWriter::restart_items(SessionId session_id) {
   publish_lag();
 }
 
-void HomeWriter::validate_block(uint64_t row, uint64_t batch_id) {
-  if (!validity_.has_mark(slot_, RowMark::kDirty, row)) return;
-  std::vector<uint64_t> locked_rows = {row};
-  const RowLocks::BatchLock lock(locks_, locked_rows);
-  overlay_.validate_pending_block(row, slot_, batch_id, !locked_rows.empty());
-}
-
-// After a switch, the rows of the unsettled writes may be dirty on the member's new disk (M13).
-void HomeWriter::validate_pending_blocks() {
-  // The first call takes the validity's mutex, so the exchange that has changed the generation is complete afterwards.
-  if (validity_.omits_all_writes(slot_) || !has_other_disk(sessions_, validity_, slot_)) return;
-  for (const Item& item : queued_) {
-    for (const HomeWrites::Write& write : item.content.writes | std::views::drop(item.next_write))
-      validate_block(write.row, item.content.batch_id);
-  }
-  for (const auto& [row, batch_id] : overlay_.list_held_blocks(slot_)) validate_block(row, batch_id);
-}
-
 void HomeWriter::forward_stale_items() {
-  // The end of a copy ends its session, so all of its items are queued.
-  while (!queued_.empty() && queued_.front().content.copy != sessions_.incoming_copy.load()) {
-    HomeWrites content = std::move(queued_.front().content);
-    queued_.pop_front();
-    publish_lag();
-    forward_(std::move(content));
+  const uint64_t generation = validity_.get_generation(slot_);
+  if (std::exchange(generation_, generation) == generation) return;
+  for (Item& item : std::exchange(queued_, {})) {
+    if (item.content.generation != generation) {
+      forward_(std::move(item.content));
+    } else {
+      queued_.push_back(std::move(item));
+    }
   }
+  publish_lag();
 }
 
 bool HomeWriter::is_current(const HomeWrites& content, const HomeWrites::Write& write) const {
@@ -223,10 +195,10 @@ bool HomeWriter::is_current(const HomeWrites& content, const HomeWrites::Write& 
 }
 
 bool HomeWriter::try_omit(const HomeWrites& content) {
-  if (content.zeroed_rows.get_count() != 0) return validity_.try_omit(slot_, content.zeroed_rows);
+  if (content.zeroed_rows.get_count() != 0) return try_omit(content, content.zeroed_rows);
   // A block that was superseded is covered by the later intent, and may have been caught up since.
   return std::ranges::all_of(content.writes, [&](const HomeWrites::Write& write) {
-    return !is_current(content, write) || validity_.try_omit(slot_, {write.row, write.row + 1});
+    return !is_current(content, write) || try_omit(content, {write.row, write.row + 1});
   });
 }
 
@@ -283,8 +255,7 @@ std::vector<MemberIo> HomeWriter::take_round() {
   while (!queued_.empty() && budget > 0) {
     Item& item = queued_.front();
     const HomeWrites& content = item.content;
-    if (content.copy != IncomingCopy{} && content.copy != sessions_.incoming_copy.load()) break;
-    if (content.zeroed_rows.get_count() != 0 && !validity_.try_omit(slot_, content.zeroed_rows)) {
+    if (content.zeroed_rows.get_count() != 0 && !try_omit(content, content.zeroed_rows)) {
       if (!ios.empty()) break;
       ios.push_back({.operation = DiskOperation::kWriteZeroes,
                      .offset = layout.get_row_offset(content.zeroed_rows.begin),
@@ -296,7 +267,7 @@ std::vector<MemberIo> HomeWriter::take_round() {
     for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write) {
       const HomeWrites::Write& write = content.writes[item.next_write];
       if (!is_current(content, write)) continue;
-      if (validity_.try_omit(slot_, {write.row, write.row + 1})) {
+      if (try_omit(content, {write.row, write.row + 1})) {
         item.has_omission = true;
         continue;
       }

@@ -5,16 +5,10 @@
 #include <memory>
 
 #include "engine/array/overlay.h"
-#include "engine/array/row_locks.h"
 #include "engine/checkpoint/checkpointer.h"
 #include "engine/session/channels.h"
 
 namespace ecvol {
-
-bool is_being_copied(const Sessions& sessions, uint32_t member);
-// Whether the member has an alternate or is being copied. Its writes then go to its dirty rows too, because they
-// invalidate those rows on each other disk that has no session (M13).
-bool has_other_disk(const Sessions& sessions, const Validity& validity, uint32_t member);
 
 // The part of one destage, or of one zeroing, that is for one disk.
 struct HomeWrites {
@@ -27,12 +21,11 @@ struct HomeWrites {
   uint64_t batch_id = 0;
   std::vector<Write> writes;  // In row order.
   RowRange zeroed_rows;       // Nobody reads these, so they are not in the overlay.
-  IncomingCopy copy;          // Set if these are for the incoming slot.
+  uint64_t generation = 0;    // Of the writer's slot, which identifies the disk.
   // Both are called once, in this order and on the writer's executor. The first says that each write is flushed,
   // superseded or omitted.
   absl::AnyInvocable<void(bool has_omission)> on_flushed;
   Callback on_settled;
-  PendingWrites::Token pending_token{};
   // Optional. Called repeatedly while a damaged row needs one of the writes (A12). Returns whether the tails still
   // move.
   std::function<bool()> on_held{};
@@ -43,9 +36,9 @@ struct HomeWrites {
 // written again in the next one, or omitted once the validity allows it (A3, M2, M3).
 class HomeWriter {
  public:
-  // `forward` gets the writes for an incoming slot whose copy has ended.
+  // `forward` gets the writes for a disk that has left the slot.
   HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer, Overlay& overlay,
-             RowLocks& locks, Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward);
+             Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward);
   Executor& get_executor() const { return channels_.get_executor(); }
   void start();
   void enqueue_writes(HomeWrites writes);
@@ -65,14 +58,15 @@ class HomeWriter {
   Task<> settle_items();
   Task<> follow_sessions();
   void restart_items(SessionId session_id);
-  void validate_block(uint64_t row, uint64_t batch_id);
-  void validate_pending_blocks();
   // Returns whether an item remains that a damaged row needs, and that stops the tails (A12).
   bool omit_items();
   bool is_needed_by_damaged_row(const HomeWrites& content) const;
   void update_tail_hold(bool is_holding);
   void report_held_write();
   bool is_current(const HomeWrites& content, const HomeWrites::Write& write) const;
+  bool try_omit(const HomeWrites& content, RowRange rows) {
+    return validity_.try_omit({slot_, content.generation}, rows);
+  }
   bool try_omit(const HomeWrites& content);
   std::vector<MemberIo> take_round();
   void add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write, size_t max_block_count) const;
@@ -87,7 +81,6 @@ class HomeWriter {
   Validity& validity_;
   Checkpointer& checkpointer_;
   Overlay& overlay_;
-  RowLocks& locks_;
   Channels& channels_;
   const uint32_t slot_;
   const std::function<void(HomeWrites)> forward_;
@@ -97,7 +90,7 @@ class HomeWriter {
   std::deque<Item> written_;
   std::deque<Item> flushed_;
   SessionId session_id_ = kNoSession;
-  uint64_t generation_ = 0;  // Of the slot, at the last validate_pending_blocks().
+  std::optional<uint64_t> generation_;  // Of the slot, when forward_stale_items() last examined all of `queued_`.
   bool is_holding_tail_ = false;
   bool has_reported_hold_ = false;  // Since the last session.
   Notifier wake_;

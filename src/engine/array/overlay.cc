@@ -49,23 +49,24 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_re
   node->held_positions = {};
   auto& entries = node->entries;
   for (const PositionBlock& content : update.blocks) {
-    if (is_replayed) {
-      const uint32_t member = layout_.get_member(update.row, content.position);
+    const uint32_t member = layout_.get_member(update.row, content.position);
+    // A replay omits a parity that is invalid on the primary, but it may be valid on a mirror (M13).
+    if (is_replayed && !content.block) validity_.invalidate_mirrors(member, update.row);
+    for (const uint32_t slot : is_replayed ? validity_.get_slots(member) : BitMask{}) {
       // An unreadable block becomes valid if the replay writes it, and is stale otherwise.
-      if (validity_.has_mark(member, RowMark::kUnreadable, update.row))
-        validity_.remove_mark(member, content.block ? RowMark::kRepairable : RowMark::kUnreadable, update.row);
+      if (validity_.has_mark(slot, RowMark::kUnreadable, update.row))
+        validity_.remove_mark(slot, content.block ? RowMark::kRepairable : RowMark::kUnreadable, update.row);
     }
     // Only a parity may be omitted.
     ECVOL_CHECK(content.block || content.position >= layout_.data_count, update.row, content.position);
     ++bucket.get_version(content.position);
     if (const auto old = find_position(entries, content.position); old != entries.end()) entries.erase(old);
-    node->outdated_positions.erase(content.position);
     if (!content.block) continue;
     entries.push_back({content, batch_id});
     if (content.position < layout_.data_count && !update.witnessed_parities.is_empty())
       node->held_positions.insert(content.position);
     if (update.is_rejournaled || (is_replayed && content.position >= layout_.data_count)) continue;
-    validity_.clear_damage(layout_.get_member(update.row, content.position), {update.row, update.row + 1});
+    for (const uint32_t slot : validity_.get_slots(member)) validity_.clear_damage(slot, {update.row, update.row + 1});
   }
 }
 
@@ -83,43 +84,6 @@ bool Overlay::is_block_held(uint64_t row, uint32_t position) const {
   const std::lock_guard lock(bucket.mutex);
   const Node* const node = bucket.find_node(row).get();
   return node != nullptr && node->held_positions.contains(position) && !node->progress->is_data_released;
-}
-
-std::vector<std::pair<uint64_t, uint64_t>> Overlay::list_held_blocks(uint32_t member) const {
-  std::vector<std::pair<uint64_t, uint64_t>> blocks;
-  for (Bucket& bucket : buckets_) {
-    const std::lock_guard lock(bucket.mutex);
-    for (const Node* node = bucket.first.get(); node != nullptr; node = node->next.get()) {
-      const uint32_t position = layout_.get_position(node->row, member);
-      const auto entry = find_position(node->entries, position);
-      // Rows without `progress` are not written home.
-      if (entry != node->entries.end() && node->held_positions.contains(position) && node->progress != nullptr &&
-          !node->progress->is_data_released) {
-        blocks.emplace_back(node->row, entry->batch_id);
-      }
-    }
-  }
-  return blocks;
-}
-
-bool Overlay::try_omit_parity(uint64_t row, uint32_t member) {
-  Bucket& bucket = get_bucket(row);
-  const std::lock_guard lock(bucket.mutex);
-  if (!validity_.try_omit(member, {row, row + 1})) return false;
-  if (Node* const node = bucket.find_node(row).get())
-    node->outdated_positions.insert(layout_.get_position(row, member));
-  return true;
-}
-
-void Overlay::validate_pending_block(uint64_t row, uint32_t member, uint64_t batch_id, bool is_row_locked) {
-  const uint32_t position = layout_.get_position(row, member);
-  Bucket& bucket = get_bucket(row);
-  const std::lock_guard lock(bucket.mutex);
-  const Node* const node = bucket.find_node(row).get();
-  if (node == nullptr || node->outdated_positions.contains(position)) return;
-  const auto entry = find_position(node->entries, position);
-  if (entry != node->entries.end() && entry->batch_id == batch_id)
-    validity_.validate_pending_block(member, row, is_row_locked);
 }
 
 bool Overlay::is_row_flushed(uint64_t row) const {
@@ -185,7 +149,7 @@ absl::InlinedVector<PositionBlock, 3> Overlay::get_blocks(uint64_t row) const {
 }
 
 bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark,
-                               bool marks_published) {
+                               bool marks_published, std::optional<uint32_t> slot) {
   Bucket& bucket = get_bucket(row);
   const std::lock_guard lock(bucket.mutex);
   const Node* const node = bucket.find_node(row).get();
@@ -193,7 +157,7 @@ bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, std::optional<ui
       (!marks_published && node != nullptr && find_position(node->entries, position) != node->entries.end())) {
     return false;
   }
-  validity_.add_mark(layout_.get_member(row, position), mark, row);
+  validity_.add_mark(slot.value_or(layout_.get_member(row, position)), mark, row);
   ++bucket.get_version(position);
   return true;
 }

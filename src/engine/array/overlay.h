@@ -51,9 +51,21 @@ struct RowSnapshot {
     }
   }
 
+  // The slot from which the block at `position` is read.
+  uint32_t get_slot(const Layout& layout, uint32_t position) const {
+    return mirrored.contains(position) ? mirror_slots[position] : layout.get_member(row, position);
+  }
+  void set_slot(const Layout& layout, uint32_t position, uint32_t slot) {
+    mirrored.erase(position);
+    if (slot >= layout.get_member_count()) mirrored.insert(position);
+    mirror_slots[position] = slot;
+  }
+
   uint64_t row = 0;
   BitMask present;    // Positions.
   BitMask published;  // Those of them that the last refresh took from the overlay.
+  BitMask mirrored;   // The positions that are read from a mirror.
+  std::array<uint8_t, kMaxMemberCount> mirror_slots;
   std::array<Block, kMaxMemberCount> blocks;
   std::array<uint32_t, kMaxMemberCount> versions;
 };
@@ -73,12 +85,6 @@ class Overlay {
 
   // Whether the row's block must not be written yet (W1).
   bool is_block_held(uint64_t row, uint32_t position) const;
-  // The rows in which the block of `member` is held, each with the id of its batch.
-  std::vector<std::pair<uint64_t, uint64_t>> list_held_blocks(uint32_t member) const;
-  // Validity::try_omit() for a parity that the row's next batch changes. Its published content is outdated afterwards.
-  bool try_omit_parity(uint64_t row, uint32_t member);
-  // Validity::validate_pending_block(), unless the block of `batch_id` is superseded or outdated.
-  void validate_pending_block(uint64_t row, uint32_t member, uint64_t batch_id, bool is_row_locked);
   // Whether all of the row's published blocks are flushed (W2).
   bool is_row_flushed(uint64_t row) const;
 
@@ -93,9 +99,10 @@ class Overlay {
 
   // Marks the stored block unless it has changed since `version`, or is about to be overwritten. A caller that holds
   // the row passes no version, because another row of the bucket may change it at any time.
-  // With `marks_published`, the overlay's block is the wrong one, and is marked too.
+  // With `marks_published`, the overlay's block is the wrong one, and is marked too. `slot` is the primary's by
+  // default.
   bool try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark,
-                        bool marks_published = false);
+                        bool marks_published = false, std::optional<uint32_t> slot = std::nullopt);
   // Makes readers of the row start again.
   void invalidate_reads(uint64_t row);
 
@@ -112,7 +119,6 @@ class Overlay {
     // These describe the row's last batch. If it has no witnesses, replay needs no stored block of the earlier ones.
     std::shared_ptr<const WriteProgress> progress;
     BitMask held_positions;
-    BitMask outdated_positions;  // The parities that a destage has omitted since their publication.
     bool follows_unflushed_batch = false;
     absl::InlinedVector<Entry, 3> entries;
   };

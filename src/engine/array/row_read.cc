@@ -69,8 +69,7 @@ void drop_corrupt_blocks(Array& array, const RowChecksums& checksums, RowRead& r
       array.verification_queue.add_row(row.row);
       continue;
     }
-    array.report_corruption(row.row, position, row.versions[position], /*is_published=*/false,
-                            row.blocks[position].data());
+    array.report_corruption(row, position, row.versions[position], /*is_published=*/false, row.blocks[position].data());
   }
   row.verified = row.present = row.present - corrupt;
 }
@@ -103,7 +102,7 @@ bool try_complete_by_checksums(Array& array, const RowChecksums& checksums, RowR
   // Which block of a row with lost ones is wrong is decided under a fence.
   for (const uint32_t position :
        evidence.lost.is_empty() ? find_differing_blocks(evidence, *sources, decoded.buffers) : BitMask{}) {
-    array.report_corruption(row.row, position, row.versions[position], row.published.contains(position));
+    array.report_corruption(row, position, row.versions[position], row.published.contains(position));
   }
   decoded.move_to(row, layout.get_all_members() - *sources);
   array.context.counters.decoded_reads.add();

@@ -64,7 +64,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     uint32_t version = 0;
   };
   using Targets = absl::InlinedVector<Target, 2>;
-  // The reads of one member.
+  // The reads of one disk.
   struct Run {
     void reserve(size_t block_count) {
       io.buffers.reserve(block_count);
@@ -72,8 +72,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       io.ranges.reserve(block_count);
       targets.reserve(block_count);
     }
-    MemberIo io;
-    Targets targets;
+    uint32_t member = 0;
+    MemberIo io{};
+    Targets targets{};
   };
 
   struct ReadSources {
@@ -104,7 +105,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     if (!row.needs_every_block || row.present.get_count() <= layout_.data_count ||
         now < start_time_ + array_.context.timeouts.redundant_read_timeout)
       return {};
-    return row.pending - layout_.get_positions(row.row, find_sources(connected, now).answering);
+    return row.pending - (layout_.get_positions(row.row, find_sources(connected, now).answering) - row.mirrored);
   }
 
   // The pending positions that their disks have passed over. Each takes most of the I/O timeout to become a media
@@ -113,7 +114,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     BitMask hung;
     for (const uint32_t position :
          now > start_time_ + array_.context.options.absence_timeout ? row.pending : BitMask{}) {
-      if (channels_.has_hung_read(layout_.get_member(row.row, position), layout_.get_row_offset(row.row)))
+      if (channels_.has_hung_read(row.get_slot(layout_, position), layout_.get_row_offset(row.row)))
         hung.insert(position);
     }
     return hung;
@@ -121,8 +122,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
   // Failures in different rows damage none of them, and must not fail the requests of an overloaded set (P7).
   bool has_excess_failures(const RowRead& row) const {
-    const BitMask valid_members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
-                                  array_.validity.get_invalid_members(row.row);
+    const BitMask valid_members = array_.sessions.get_readable_members(row.row);
     return (layout_.get_positions(row.row, valid_members) - (row.failed - row.present)).get_count() <
            layout_.data_count;
   }
@@ -164,14 +164,15 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     // This precedes the sessions, so the first round after an outage has the session that ended it.
     is_outage_ = array_.sessions.has_excess_loss();
     // The sessions are read before the validity: a disk that is replaced is invalid before its session starts.
-    BitMask connected;
+    connected_slots_ = {};
     has_new_session_ = false;
-    for (const uint32_t member : layout_.get_all_members()) {
-      const SessionId previous_id = std::exchange(session_ids_[member], array_.sessions.get_session_id(member));
-      if (session_ids_[member] == kNoSession) continue;
-      connected.insert(member);
-      has_new_session_ |= session_ids_[member] != previous_id;
+    for (const uint32_t slot : array_.sessions.get_connected_slots()) {
+      const SessionId previous_id = std::exchange(session_ids_[slot], array_.sessions.get_session_id(slot));
+      if (session_ids_[slot] == kNoSession) continue;
+      connected_slots_.insert(slot);
+      has_new_session_ |= session_ids_[slot] != previous_id;
     }
+    const BitMask connected = connected_slots_ & layout_.get_all_members();
     std::optional<ReadSources> sources;
     Outcome outcome = Outcome::kComplete;
     has_blocked_row_ = false;
@@ -187,10 +188,12 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         outcome = std::max(outcome, Outcome::kBlocked);
         continue;
       }
-      BitMask invalid = array_.validity.get_invalid_members(row.row);
+      const BitMask mirrored_members = array_.validity.get_mirrored_members(row.row, connected_slots_);
+      const BitMask row_members = connected | mirrored_members;
+      BitMask invalid = array_.validity.get_invalid_members(row.row) - mirrored_members;
       for (const uint32_t position : array_.undetermined_rows.get_unknown_positions(row.row))
         invalid.insert(layout_.get_member(row.row, position));
-      const BitMask readable = layout_.get_positions(row.row, connected - invalid);
+      const BitMask readable = layout_.get_positions(row.row, row_members - invalid);
       const Outcome check_outcome = check_row(row, readable - find_dispensable_blocks(row, connected, now));
       row.is_successful = check_outcome == Outcome::kComplete;
       row.is_damaged = row.is_deferred = false;
@@ -199,11 +202,14 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       if (!sources) sources = find_sources(connected, now);
       std::optional<BitMask> plan;
       if (check_outcome == Outcome::kReading && !row.needs_every_block) {
-        const BitMask preferred = readable & layout_.get_positions(row.row, sources->preferred);
+        // Nothing measures a mirror's latency, so it is the last choice.
+        const BitMask preferred = readable & layout_.get_positions(row.row, sources->preferred - mirrored_members);
         plan = plan_row(row, preferred);
-        if (!plan) plan = plan_row(row, readable & layout_.get_positions(row.row, sources->answering));
+        if (!plan)
+          plan = plan_row(row, readable & layout_.get_positions(row.row, sources->answering - mirrored_members));
         if (!plan) plan = plan_around_late_members(row, readable);
-        for (const uint32_t position : (row.first_choice & readable) - preferred - plan.value_or(readable))
+        for (const uint32_t position : (row.first_choice & readable) - preferred - plan.value_or(readable) -
+                                           layout_.get_positions(row.row, mirrored_members))
           channels_.probe_latency(layout_.get_member(row.row, position), layout_.get_row_offset(row.row), now);
       } else if (check_outcome == Outcome::kReading && !row.present.contains_all(readable)) {
         plan = readable - row.present;
@@ -214,11 +220,11 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         plan = readable - row.present;
         // A member that answers nothing on this connection cannot show that its sector hangs too.
         const BitMask answering = channels_.get_answering_members(now, array_.context.options.absence_timeout);
-        const BitMask stalled = hung | (row.pending - layout_.get_positions(row.row, answering));
+        const BitMask stalled = hung | (row.pending - row.mirrored - layout_.get_positions(row.row, answering));
         has_blocked_row_ |= row.needs_every_block && !row.awaits_comparison ? (*plan - stalled).is_empty()
                                                                             : !plan_row(row, readable - stalled);
       }
-      row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, connected, invalid);
+      row.is_damaged = !plan && check_outcome != Outcome::kBlocked && is_row_damaged(row, row_members, invalid);
       if (row.is_damaged && options_.waits_for_members) array_.verification_queue.add_row(row.row);
       if (row.is_damaged && options_.skips_damaged_rows) continue;
       has_blocked_row_ |= !plan && !is_waiting_for_checksums();
@@ -226,9 +232,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       outcome = std::max(outcome, row.is_deferred ? Outcome::kDeferred : plan ? Outcome::kReading : Outcome::kBlocked);
       if (!plan || (*plan - row.pending).is_empty()) continue;
       if (!row.pending.is_empty()) array_.context.counters.hedged_reads.add();
-      for (const uint32_t position : *plan - row.pending) add_read(index, position);
+      for (const uint32_t position : *plan - row.pending) add_read(index, position, mirrored_members);
     }
-    for (auto& [member, run] : runs_) submit_run(member, std::move(run));
+    for (auto& [slot, run] : runs_) submit_run(slot, std::move(run));
     if (!missing_table_blocks_.empty()) {
       ++round_request_count_;
       array_.context.scope.get_tasks().spawn(
@@ -240,9 +246,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   // The first time after `now` at which a block of `row` with an inferred media error may be read again (S6).
   TimePoint find_next_retry_time(uint64_t row, TimePoint now) const {
     TimePoint next_time = kNoDeadline;
-    for (const uint32_t member : array_.sessions.get_connected_members()) {
+    for (const uint32_t slot : array_.sessions.get_connected_slots()) {
       const TimePoint retry_time =
-          array_.sessions.get_activity(member).failed_reads.get_retry_time(layout_.get_row_offset(row));
+          array_.sessions.get_activity(slot).failed_reads.get_retry_time(layout_.get_row_offset(row));
       if (retry_time > now) next_time = std::min(next_time, retry_time);
     }
     return next_time;
@@ -289,10 +295,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     if (!row.second_choice) return true;
     row.distrusted = array_.get_marked_positions(row.row, row.first_choice, RowMark::kLost) |
                      array_.get_marked_positions(row.row, row.first_choice & row.present, RowMark::kRepairable);
-    // A read-modify-write would carry an error of the copied member's parity to the incoming disk (P6).
-    if (const IncomingCopy copy = array_.sessions.incoming_copy; copy.serial != 0) {
-      row.distrusted = row.distrusted | (layout_.get_positions(row.row, BitMask::make_single(copy.member)) &
-                                         layout_.get_parity_positions());
+    // A read-modify-write would carry an error of one disk's parity to the member's other disks (P6).
+    if (!(connected_slots_ - layout_.get_all_members()).is_empty()) {
+      const BitMask members = array_.sessions.get_members_with_connected_mirror();
+      row.distrusted = row.distrusted | (layout_.get_positions(row.row, members) & layout_.get_parity_positions());
     }
     return true;
   }
@@ -383,13 +389,18 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return plan;
   }
 
-  void add_read(uint32_t row_index, uint32_t position) {
+  void add_read(uint32_t row_index, uint32_t position, BitMask mirrored_members) {
     RowRead& row = rows_[row_index];
     const uint32_t member = layout_.get_member(row.row, position);
-    auto entry = std::ranges::find(runs_, member, &std::pair<uint32_t, Run>::first);
-    if (entry == runs_.end()) entry = runs_.emplace(runs_.end(), member, Run{});
+    const std::optional<uint32_t> slot =
+        mirrored_members.contains(member) ? array_.validity.select_slot(member, row.row, connected_slots_) : member;
+    // The mirror's block has just become invalid, so the next round has another plan.
+    if (!slot) return;
+    row.set_slot(layout_, position, *slot);
+    auto entry = std::ranges::find(runs_, *slot, &std::pair<uint32_t, Run>::first);
+    if (entry == runs_.end()) entry = runs_.emplace(runs_.end(), *slot, Run{.member = member});
     Run& run = entry->second;
-    if (run.targets.size() == max_merged_count_) submit_run(member, std::exchange(run, {}));
+    if (run.targets.size() == max_merged_count_) submit_run(*slot, std::exchange(run, {.member = member}));
     if (run.targets.size() == 2) run.reserve(std::min(rows_.size(), kMaxMergedBlockCount));
     run.io.add_range(layout_.get_row_offset(row.row), kBlockSize);
     run.io.add_block(Block::allocate());
@@ -397,18 +408,19 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     row.pending.insert(position);
   }
 
-  void submit_run(uint32_t member, Run run) {
+  void submit_run(uint32_t slot, Run run) {
     ++round_request_count_;
-    channels_.submit(member, session_ids_[member], std::move(run.io),
-                     [self = shared_from_this(), member, session_id = session_ids_[member], round = round_,
-                      targets = std::move(run.targets)](const Status& status, MemberIo& io) {
+    channels_.submit(slot, session_ids_[slot], std::move(run.io),
+                     [self = shared_from_this(), member = run.member, slot, session_id = session_ids_[slot],
+                      round = round_, targets = std::move(run.targets)](const Status& status, MemberIo& io) {
                        if (self->is_finished_) return;
-                       self->store_blocks(member, session_id, targets, status, io);
+                       self->store_blocks(member, slot, session_id, targets, status, io);
                        self->finish_request(round);
                      });
   }
 
-  void store_blocks(uint32_t member, SessionId session_id, const Targets& targets, const Status& status, MemberIo& io) {
+  void store_blocks(uint32_t member, uint32_t slot, SessionId session_id, const Targets& targets, const Status& status,
+                    MemberIo& io) {
     // The next round reads single blocks, to find the bad ones.
     if (absl::IsDataLoss(status)) max_merged_count_ = 1;
     for (size_t index = 0; index < targets.size(); ++index) {
@@ -417,7 +429,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       row.pending.erase(position);
       if (absl::IsDataLoss(status)) record_failures(row, BitMask::make_single(position));
       if (absl::IsDataLoss(status) && targets.size() == 1) {
-        array_.report_media_error(row.row, member, targets[index].version, session_id);
+        array_.report_media_error(row.row, slot, targets[index].version, session_id);
       }
       if (!status.ok() || row.is_successful || row.present.contains(position)) continue;
       row.present.insert(position);
@@ -436,8 +448,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   absl::flat_hash_set<uint64_t> requested_table_blocks_;
   std::vector<TableBlockId> missing_table_blocks_;  // Of this round.
   bool is_table_unreachable_ = false;
-  std::array<SessionId, kMaxMemberCount> session_ids_{};
-  absl::InlinedVector<std::pair<uint32_t, Run>, 1> runs_;  // Each member's open run in this round.
+  std::array<SessionId, kMaxSlotCount> session_ids_{};
+  BitMask connected_slots_;
+  absl::InlinedVector<std::pair<uint32_t, Run>, 1> runs_;  // Each slot's open run in this round.
   size_t max_merged_count_ = kMaxMergedBlockCount;
   TimePoint start_time_;
   TimePoint outage_time_ = TimePoint::min();  // When a bad block last waited for the end of an outage.

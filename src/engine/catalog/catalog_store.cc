@@ -115,9 +115,8 @@ Task<bool> CatalogStore::store_row(uint64_t row) {
 }
 
 std::vector<uint64_t> CatalogStore::list_undecodable_rows() const {
-  const BitMask connected = array_.sessions.get_connected_members() & layout_.get_all_members();
   const auto is_decodable = [&](uint64_t row) {
-    BitMask positions = layout_.get_positions(row, connected - array_.validity.get_invalid_members(row));
+    BitMask positions = layout_.get_positions(row, array_.sessions.get_readable_members(row));
     if (positions.get_count() >= layout_.data_count) return true;
     for (const auto& [position, block] : array_.overlay.get_blocks(row)) {
       if (block) positions.insert(position);

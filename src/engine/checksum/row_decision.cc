@@ -263,7 +263,7 @@ RowDecision decide_row(const RowCoding& coding, const RowState& state, const Row
   switch (decision.outcome) {
     case RowOutcome::kComplete: {
       // A parity that differs may be all that a data block can be decoded from, until that block is written.
-      const BitMask agreeing = (evidence.available - verdict.corrupt - verdict.differing) | verdict.replaced;
+      const BitMask agreeing = evidence.available - verdict.corrupt - verdict.differing;
       const bool is_decodable = verdict.is_replicated || agreeing.get_count() >= layout.data_count;
       decision.writable = is_decodable ? layout.get_all_members() : verdict.known;
       decision.copyable = {};

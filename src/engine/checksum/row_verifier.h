@@ -19,7 +19,7 @@ struct RowVerdict {
   BitMask corrupt;       // Available data blocks that fail their check, and are not lost.
   BitMask differing;     // Available blocks that differ from `codeword`, except the corrupt ones.
   BitMask placeholders;  // Data blocks that are zeros in `codeword`, because fewer than k blocks define it.
-  BitMask replaced;      // Blocks of the members' other disks that the verdict rests on.
+
   // `codeword` is the stored one although some blocks stay unknown, so it validates the blocks that have returned.
   bool is_codeword_confirmed = false;
   bool is_replicated = false;  // One block gives `codeword`, so no write takes evidence away.

@@ -44,11 +44,10 @@ void ChecksumStore::record_coverage() {
   if (log_) record_ = log_->add_coverage(std::move(record_));
 }
 
-void ChecksumStore::start(bool was_stopped_cleanly, AlternateReader read_alternate) {
+void ChecksumStore::start(bool was_stopped_cleanly) {
   if (!log_ || is_closed_) return;
   is_running_ = true;
-  context_.scope.get_tasks().spawn_on(channels_.front()->get_executor(),
-                                      run(was_stopped_cleanly, std::move(read_alternate)));
+  context_.scope.get_tasks().spawn_on(channels_.front()->get_executor(), run(was_stopped_cleanly));
 }
 
 Task<Status> ChecksumStore::create_table(ChecksumGeometry geometry) {
@@ -57,7 +56,7 @@ Task<Status> ChecksumStore::create_table(ChecksumGeometry geometry) {
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(kNoDeadline));
   open_table();
   // The log is empty, so the load reads no disk.
-  start(/*was_stopped_cleanly=*/true, /*read_alternate=*/nullptr);
+  start(/*was_stopped_cleanly=*/true);
   co_return Status{};
 }
 
@@ -76,7 +75,7 @@ Task<> ChecksumStore::zero_rows(std::vector<uint64_t> rows, TableWrites& writes)
   return writes.publish_rows(std::move(updates));
 }
 
-Task<> ChecksumStore::run(bool was_stopped_cleanly, AlternateReader read_alternate) {
+Task<> ChecksumStore::run(bool was_stopped_cleanly) {
   const ChecksumRecord first_record = log_->get_record();
   // Rows that a crash left half written hold nothing, but their parity must match their data (P5).
   std::optional<TableWrites> zero_writes(std::in_place, array_);
@@ -84,8 +83,8 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly, AlternateReader read_alterna
   TaskGroup log_task;
   log_task.spawn(log_->run());
 
-  const bool is_complete = co_await load_checksum_log(array_, channels_, read_alternate, first_record.log_tail,
-                                                      first_record.log_head, log_wait_);
+  const bool is_complete =
+      co_await load_checksum_log(array_, channels_, first_record.log_tail, first_record.log_head, log_wait_);
   if (!context_.scope.is_stopped()) {
     array_.checksums.finish_load(is_complete);
     array_.checksums_loaded.notify_all();
@@ -120,8 +119,11 @@ std::string ChecksumStore::describe_member_wait(BitMask undecided_members) const
   const uint64_t row = log_wait_.repeated_row;
   if (row == LogWait::kNoRow) return {};
   const BitMask valid_members = layout.get_all_members() - array_.validity.get_invalid_members(row);
-  const BitMask absent_members = valid_members - array_.sessions.get_connected_members() - undecided_members;
-  if (absent_members.is_empty() || (valid_members - absent_members).get_count() >= layout.data_count) return {};
+  const BitMask readable_members = array_.sessions.get_readable_members(row);
+  const BitMask absent_members = valid_members - readable_members - undecided_members;
+  if (absent_members.is_empty() ||
+      ((valid_members | readable_members) - absent_members).get_count() >= layout.data_count)
+    return {};
   return fmt::format(
       "the row at offset {} of the checksum log needs an unreachable member, such as member {}; bring it back, or give "
       "it up with 'ecvol disk replace --accept-data-loss'",

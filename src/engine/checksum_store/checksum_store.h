@@ -20,7 +20,7 @@ class ChecksumStore {
   // Has the next checkpoint carry the rows that are uncovered now. Precedes start().
   void record_coverage();
   // Loads the log in the background. The previous controller's lease has ended.
-  void start(bool was_stopped_cleanly, AlternateReader read_alternate);
+  void start(bool was_stopped_cleanly);
   // Gives a set of format version 1 a table in the zeroed `geometry.extents`, with every row uncovered.
   Task<Status> create_table(ChecksumGeometry geometry);
   // Gives the log of an earlier release the zeroed replica `extents`.
@@ -38,7 +38,7 @@ class ChecksumStore {
  private:
   std::string describe_member_wait(BitMask undecided_members) const;
   Task<> store_record(ChecksumRecord record);
-  Task<> run(bool was_stopped_cleanly, AlternateReader read_alternate);
+  Task<> run(bool was_stopped_cleanly);
   Task<> zero_rows(std::vector<uint64_t> rows, TableWrites& writes);
 
   Array& array_;

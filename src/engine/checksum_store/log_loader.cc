@@ -8,9 +8,7 @@
 
 #include "engine/array/row_reader.h"
 #include "engine/checksum/replicated_row.h"
-#include "engine/checksum_store/log_row_decoder.h"
 #include "engine/checksum_store/replica_reader.h"
-#include "engine/metadata/current_block.h"
 
 namespace ecvol {
 namespace {
@@ -25,22 +23,13 @@ constexpr uint64_t kWriteVersionSearchRegionCount = 256;
 // Some consecutive rows' records, the newest first, by the thread that applies them.
 using Chunk = std::vector<std::vector<LogRecord>>;
 
-// Tells whether a member has connected or disconnected during a read.
-std::vector<SessionId> list_session_ids(const Array& array) {
-  std::vector<SessionId> ids;
-  for (const uint32_t member : array.context.layout.get_all_members())
-    ids.push_back(array.sessions.get_session_id(member));
-  return ids;
-}
-
 class LogLoader {
  public:
-  LogLoader(Array& array, std::vector<Channels*> channels, const AlternateReader& read_alternate, LogWait& wait)
+  LogLoader(Array& array, std::vector<Channels*> channels, LogWait& wait)
       : array_(array),
         layout_(array.context.layout),
         geometry_(array.checksums.get_geometry()),
         channels_(std::move(channels)),
-        read_alternate_(read_alternate),
         wait_(wait) {}
 
   Task<bool> load_rows(uint64_t tail, uint64_t head) {
@@ -69,18 +58,7 @@ class LogLoader {
     std::vector<BitMask> suspect_members(rows.size());
     std::ranges::transform(rows, suspect_members.begin(),
                            [&](const RowRead& row) { return find_wrong_members(row.row); });
-    // read_rows() would wait until its deadline for a row that needs a member's other disk.
-    std::vector<RowRead> member_rows;
-    for (RowRead& row : rows) {
-      if (lacks_members(row.row))
-        row.is_successful = co_await try_decode_with_other_disks(array_, channels, read_alternate_, row);
-      if (!row.is_successful) member_rows.push_back(row);
-    }
-    member_rows =
-        co_await read_rows(array_, channels, std::move(member_rows), {.deadline = array_.context.get_io_deadline()});
-    for (auto next = member_rows.begin(); RowRead & row : rows) {
-      if (!row.is_successful) row = std::move(*next++);
-    }
+    rows = co_await read_rows(array_, channels, std::move(rows), {.deadline = array_.context.get_io_deadline()});
     for (std::vector<LogRecord>& records : chunk)
       records.reserve(rows.size() * layout_.data_count * kLogBlockRecordCount / chunk.size() * 9 / 8);
     for (uint64_t sequence = end; sequence-- > begin;) {
@@ -143,7 +121,7 @@ class LogLoader {
       wait_.repeated_row = row.row;
       const BitMask retried_members = suspend_marks(row.row, suspect_members);
       remove_media_error_marks(array_.validity, row.row);
-      const std::vector<SessionId> session_ids = list_session_ids(array_);
+      const std::vector<SessionId> session_ids = array_.sessions.list_session_ids();
       const std::vector<RowRead> rows = co_await read_rows(
           array_, channels, {make_read(sequence)},
           {.deadline = context.get_io_deadline(), .waits_for_members = true, .skips_damaged_rows = true});
@@ -152,8 +130,6 @@ class LogLoader {
       for (const uint32_t member : suspect_members - array_.validity.get_invalid_members(row.row))
         array_.validity.add_mark(member, RowMark::kRepairable, row.row);
       row = rows.front();
-      if (!row.is_successful)
-        row.is_successful = co_await try_decode_with_other_disks(array_, channels, read_alternate_, row);
       if (row.is_successful && !record_term(sequence, row)) continue;
       if (row.is_successful) {
         add_row(sequence, row, chunk);
@@ -178,7 +154,7 @@ class LogLoader {
         if (!is_complete_ || is_array_uncovered_) break;
         const bool may_return =
             may_row_return(row.row) || (replicas.missing_row && may_row_return(*replicas.missing_row));
-        if (!may_return && session_ids == list_session_ids(array_)) break;
+        if (!may_return && session_ids == array_.sessions.list_session_ids()) break;
         wait_.row = row.row;
         if (context.loss_consent.request_consent(LossKind::kChecksumLogRow, {loss_id})) {
           context.emit_event(EventSeverity::kCritical, "data_loss_accepted",
@@ -193,17 +169,18 @@ class LogLoader {
     co_return false;
   }
 
-  // Whether a block of the row is unreadable, or is on an absent disk, a replaced one or a member's other disk.
+  // Whether a block of the row is unreadable, or is on an absent disk or a replaced one.
   bool may_row_return(uint64_t row) const {
     const Validity& validity = array_.validity;
-    const IncomingCopy copy = array_.sessions.incoming_copy;
-    const auto has_block = [&](uint32_t slot) { return has_current_block(validity, slot, row); };
+    const BitMask readable_members = array_.sessions.get_readable_members(row);
     uint32_t missed_count = 0;
     bool may_return = false;
     for (const uint32_t member : layout_.get_all_members()) {
-      if ((copy.serial != 0 && copy.member == member && has_block(layout_.get_incoming_slot())) ||
-          (validity.has_mark(member, RowMark::kDirty, row) &&
-           std::ranges::any_of(validity.list_alternate_slots(member), has_block))) {
+      if (readable_members.contains(member)) continue;
+      bool has_mirrored_block = false;
+      for (const uint32_t slot : validity.get_mirror_slots(member))
+        has_mirrored_block |= validity.is_block_current(slot, row);
+      if (has_mirrored_block) {
         may_return = true;
         continue;
       }
@@ -246,8 +223,7 @@ class LogLoader {
     RowRead row;
     row.row = geometry_.get_array_row(
         layout_, geometry_.get_copy_table_row(layout_, region, copy) + geometry_.region_row_count - 1);
-    const BitMask members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
-                            array_.validity.get_invalid_members(row.row);
+    const BitMask members = array_.sessions.get_readable_members(row.row);
     row.first_choice = (layout_.get_positions(row.row, members) & layout_.get_data_positions()).take_lowest(2);
     return row;
   }
@@ -275,9 +251,7 @@ class LogLoader {
 
   // Whether fewer than k connected members have a valid block of the row.
   bool lacks_members(uint64_t row) const {
-    const BitMask valid_members = (array_.sessions.get_connected_members() & layout_.get_all_members()) -
-                                  array_.validity.get_invalid_members(row);
-    return valid_members.get_count() < layout_.data_count;
+    return array_.sessions.get_readable_members(row).get_count() < layout_.data_count;
   }
 
   // Makes the blocks of `members` valid and returns them, if the row is undecodable otherwise. Write versions reveal
@@ -321,7 +295,6 @@ class LogLoader {
   const Layout& layout_;
   const ChecksumGeometry& geometry_;
   const std::vector<Channels*> channels_;
-  const AlternateReader& read_alternate_;
   LogWait& wait_;
   // An earlier term has given all entries up.
   const bool is_array_uncovered_ =
@@ -332,9 +305,9 @@ class LogLoader {
 
 }  // namespace
 
-Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, const AlternateReader& read_alternate,
-                             uint64_t tail, uint64_t head, LogWait& wait) {
-  LogLoader loader(array, std::move(channels), read_alternate, wait);
+Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, uint64_t tail, uint64_t head,
+                             LogWait& wait) {
+  LogLoader loader(array, std::move(channels), wait);
   co_return co_await loader.load_rows(tail, head);
 }
 

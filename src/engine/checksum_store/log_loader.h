@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "engine/array/other_disks.h"
+#include "engine/array/array.h"
 
 namespace ecvol {
 
@@ -18,7 +18,7 @@ struct LogWait {
 
 // Uses the executors of all `channels`, and waits without a deadline for the rows that may return. Returns false if a
 // row of the log is discarded or the scope stops.
-Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, const AlternateReader& read_alternate,
-                             uint64_t tail, uint64_t head, LogWait& wait);
+Task<bool> load_checksum_log(Array& array, std::vector<Channels*> channels, uint64_t tail, uint64_t head,
+                             LogWait& wait);
 
 }  // namespace ecvol

@@ -14,8 +14,7 @@ Task<Block> read_replicated_row(Array& array, Channels& channels, RowChecksums c
   const Layout& layout = context.layout;
   std::vector<RowRead> reads;
   RowEvidence evidence{.row = row};
-  const BitMask members =
-      (array.sessions.get_connected_members() & layout.get_all_members()) - array.validity.get_invalid_members(row);
+  const BitMask members = array.sessions.get_readable_members(row);
   // One at a time, because the reader takes one request for each row.
   for (const uint32_t position : layout.get_positions(row, members)) {
     RowRead read;
@@ -35,7 +34,9 @@ Task<Block> read_replicated_row(Array& array, Channels& channels, RowChecksums c
 
 void remove_media_error_marks(Validity& validity, uint64_t row) {
   for (const uint32_t member : validity.get_invalid_members(row)) {
-    if (validity.has_mark(member, RowMark::kUnreadable, row)) validity.remove_mark(member, RowMark::kRepairable, row);
+    for (const uint32_t slot : validity.get_slots(member)) {
+      if (validity.has_mark(slot, RowMark::kUnreadable, row)) validity.remove_mark(slot, RowMark::kRepairable, row);
+    }
   }
 }
 

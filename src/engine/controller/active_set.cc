@@ -21,15 +21,16 @@ std::vector<Executor*> get_large_write_executors(const ControllerExecutors& exec
   return {executors.rebuild.begin(), executors.rebuild.begin() + std::min<size_t>(executors.rebuild.size(), 4)};
 }
 
-// Gives each slot's home writer to the destage thread that has the least work, besides its lanes.
-std::vector<Channels*> assign_home_writers(size_t slot_count, size_t lane_count,
+// Gives each member's home writer to the destage thread that has the least work, besides its lanes. The writers of the
+// mirrors continue that order.
+std::vector<Channels*> assign_home_writers(const Layout& layout, size_t lane_count,
                                            const std::vector<Channels*>& channels) {
   // All lanes together cost about three times as much as all writers.
-  const size_t lane_cost = 3 * slot_count;
+  const size_t lane_cost = 3 * (layout.get_member_count() + 1);
   std::vector<size_t> costs(channels.size());
   for (size_t lane = 1; lane <= lane_count; ++lane) costs[lane % costs.size()] += lane_cost;
   std::vector<Channels*> assigned;
-  while (assigned.size() < slot_count) {
+  while (assigned.size() < layout.get_slot_count()) {
     const auto least = std::ranges::min_element(costs);
     *least += lane_count;
     assigned.push_back(channels[least - costs.begin()]);
@@ -63,7 +64,7 @@ ActiveSet::ActiveSet(ControllerResources& resources, TakeoverResult& takeover, E
       recovery_(context_, sessions_, space_, bulk_channels_, takeover.newest.checkpoint.is_stopped),
       journal_maintenance_(context_, sessions_, space_, checkpointer_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
-             assign_home_writers(context_.layout.get_slot_count(), foreground_channels_.size(), destage_channels_)),
+             assign_home_writers(context_.layout, foreground_channels_.size(), destage_channels_)),
       checksum_store_(array_, helper_channels_, membership_.get_checksum_record(), set_uuid_),
       pacer_(
           context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
@@ -121,7 +122,6 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   }
   TaskGroup& tasks = context_.scope.get_tasks();
   for (Channels& channels : channels_) tasks.spawn_on(channels.get_executor(), channels.run());
-  array_.read_alternate = walker_.make_alternate_reader();
   array_.start();
   checkpointer_.continue_log(takeover.newest.checkpoint, std::move(takeover.state_log));
   for (const auto& [member, errors] : takeover.errors_by_member) checkpointer_.record_errors(member, errors);
@@ -143,7 +143,7 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
     std::ranges::move(journal.dropped_descriptors, std::back_inserter(dropped_descriptors));
   checksum_store_.open_table();
   ECVOL_CO_RETURN_IF_ERROR(co_await start_lanes(*std::move(journals)));
-  checksum_store_.start(takeover.newest.checkpoint.is_stopped, walker_.make_alternate_reader());
+  checksum_store_.start(takeover.newest.checkpoint.is_stopped);
   membership_.start_service([this] {
     return budget_.journal_bytes > context_.options.max_journal_bytes / 2 ||
            space_.is_half_full(JournalFloors(lanes_.size()).tenant_admission);

@@ -42,14 +42,9 @@ SetStatus ActiveSet::get_status() const {
   if (view->committed.checksums.geometry.exists()) checkpoint.checksums = view->committed.checksums;
   // A disk keeps its cursor when it moves to another slot.
   const auto get_committed_cursor = [&](const Uuid& disk_uuid) -> uint64_t {
-    for (const AlternateRecord& alternate : view->committed.alternates) {
-      if (alternate.disk.disk_uuid == disk_uuid) return alternate.disk.cursor;
-    }
     const std::optional<uint32_t> slot = view->committed.find_slot(disk_uuid);
     return slot ? committed_slots[*slot].cursor : 0;
   };
-  for (AlternateRecord& alternate : checkpoint.alternates)
-    alternate.disk.cursor = get_committed_cursor(alternate.disk.disk_uuid);
   BitMask connected;
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     MemberRecord& record = checkpoint.slots[slot];
@@ -92,10 +87,8 @@ SetStatus ActiveSet::get_status() const {
       member.reason = state.get_reason();
       if (state.is_in_state(ConnectionState::kFailed)) member.state = MemberState::kFailed;
     }
-    const bool is_copy_waiting =
-        !member.incoming_address.empty() && checkpoint.find_waiting_replacement(index) != nullptr;
-    if (!member.rebuild || is_copy_waiting) continue;
-    const uint32_t slot = member.incoming_address.empty() ? index : layout.get_incoming_slot();
+    if (!member.rebuild) continue;
+    const uint32_t slot = checkpoint.find_copy_target(index).value_or(index);
     RebuildStatus& rebuild = *member.rebuild;
     rebuild.cursor_bytes = std::max(rebuild.checkpoint_bytes, validity_.get_cursor(slot) * kBlockSize);
     rebuild.decoded_bytes = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).decoded_bytes.load() : 0;

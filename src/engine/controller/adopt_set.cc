@@ -49,13 +49,13 @@ Status check_assembly(const Assembly& assembly, const std::vector<FoundDisk>& di
       assembly.disk_by_member.size(), layout.get_member_count(), layout.data_count);
 }
 
-// Undoes the pending switch of a member that is in sync, if only its previous disk is listed. The new disk may have
-// received journal fragments.
+// Undoes the pending switch of a member that is in sync, if only its released previous disk is listed. The new disk
+// may have received journal fragments.
 void undo_switch(Checkpoint& checkpoint, const std::map<Uuid, std::string>& address_by_uuid) {
   for (const auto& [member, outgoing_disk] : checkpoint.pending_switches) {
     MemberRecord& record = checkpoint.slots[member];
     if (address_by_uuid.contains(record.disk_uuid) || !address_by_uuid.contains(outgoing_disk.disk_uuid) ||
-        record.is_out_of_sync || outgoing_disk.is_out_of_sync) {
+        record.is_out_of_sync || outgoing_disk.is_out_of_sync || checkpoint.find_slot(outgoing_disk.disk_uuid)) {
       continue;
     }
     record.disk_uuid = outgoing_disk.disk_uuid;
@@ -64,39 +64,54 @@ void undo_switch(Checkpoint& checkpoint, const std::map<Uuid, std::string>& addr
   }
 }
 
-// Gives a member that is out of sync, and whose disk is not listed, a listed alternate or the target of its copy (M13).
-void restore_listed_disks(Superblock& superblock, const std::map<Uuid, std::string>& address_by_uuid) {
+// Follows the state log of `superblock`, which is at `address`.
+Task<bool> has_every_row(DiskConnector& connector, std::string address, const Superblock& superblock, uint32_t slot) {
+  Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector, address, kOfflineConnectTimeout);
+  Validity validity(superblock.layout);
+  if (!disk.ok() || !co_await try_load_marks(*disk, superblock, superblock.checkpoint, validity)) co_return false;
+  co_return validity.count_current_rows(slot) == superblock.layout.get_row_count();
+}
+
+// Gives a member whose primary is not listed a listed mirror (M13).
+Task<> restore_listed_disks(DiskConnector& connector, Superblock& superblock,
+                            const std::map<Uuid, std::string>& address_by_uuid) {
   const Layout& layout = superblock.layout;
   Checkpoint& checkpoint = superblock.checkpoint;
-  const auto restore_disk = [&](uint32_t member, uint32_t slot, MemberRecord& other_disk) {
-    MemberRecord& record = checkpoint.slots[member];
-    if (!record.is_out_of_sync || address_by_uuid.contains(record.disk_uuid) ||
-        !address_by_uuid.contains(other_disk.disk_uuid)) {
-      return;
+  for (uint32_t slot = layout.get_member_count(); slot < checkpoint.slots.size(); ++slot) {
+    MemberRecord& mirror = checkpoint.slots[slot];
+    if (mirror.role == SlotRole::kVacant) continue;
+    if (!address_by_uuid.contains(mirror.disk_uuid)) {
+      // The copy ends, because its target stays with the original set.
+      mirror.role = SlotRole::kFormer;
+      continue;
     }
-    std::swap(record, other_disk);
-    record.is_out_of_sync = record.has_lost_fragments = true;
-    record.is_rebuilding = record.cursor < layout.get_row_count();
-    record.is_offline = false;
+    const uint32_t member = mirror.mirrored_member;
+    MemberRecord& primary = checkpoint.slots[member];
+    if (address_by_uuid.contains(primary.disk_uuid)) continue;
+    if (!primary.is_out_of_sync &&
+        !co_await has_every_row(connector, address_by_uuid.at(superblock.disk_uuid), superblock, slot)) {
+      const auto primaries = std::span(checkpoint.slots).first(layout.get_member_count());
+      // At most p members are recorded as out of sync (M3).
+      if (std::ranges::count(primaries, true, &MemberRecord::is_out_of_sync) >= layout.parity_count) continue;
+      primary.is_out_of_sync = true;
+    }
+    checkpoint.exchange_roles(slot, SlotRole::kFormer, layout.get_row_count());
+    primary.has_lost_fragments = true;
+    primary.is_offline = false;
     std::vector<uint8_t>& log_indexes = checkpoint.log_indexes;
-    while (log_indexes.size() < layout.get_tracked_slot_count()) log_indexes.push_back(log_indexes.size());
+    while (log_indexes.size() < layout.get_log_index_count()) log_indexes.push_back(log_indexes.size());
     std::swap(log_indexes[member], log_indexes[slot]);
-  };
-  for (AlternateRecord& alternate : checkpoint.alternates)
-    restore_disk(alternate.member, alternate.get_slot(layout), alternate.disk);
-  if (checkpoint.slots.size() > layout.get_incoming_slot())
-    restore_disk(checkpoint.copied_member, layout.get_incoming_slot(), checkpoint.slots.back());
+  }
 }
 
 // The addresses of the disks that may hold rows of the set, and are not listed. An address can be empty.
 std::vector<std::string> list_unlisted_disks(const Checkpoint& checkpoint,
                                              const std::map<Uuid, std::string>& address_by_uuid) {
   std::vector<std::string> addresses;
-  const auto add_if_unlisted = [&](const MemberRecord& record) {
-    if (!address_by_uuid.contains(record.disk_uuid)) addresses.push_back(record.address);
-  };
-  std::ranges::for_each(checkpoint.slots, add_if_unlisted);
-  std::ranges::for_each(checkpoint.alternates, add_if_unlisted, &AlternateRecord::disk);
+  for (const MemberRecord& record : checkpoint.slots) {
+    if (record.role != SlotRole::kVacant && !address_by_uuid.contains(record.disk_uuid))
+      addresses.push_back(record.address);
+  }
   return addresses;
 }
 
@@ -132,6 +147,13 @@ Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assemb
     co_return make_error(ErrorCode::kFailedPrecondition, "no listed disk has a valid state log, and {}", advice);
   BitMask listed_members;
   for (const auto& entry : assembly.disk_by_member) listed_members.insert(entry.first);
+  BitMask listed_slots = listed_members;
+  for (const FoundDisk& disk : disks) {
+    const Checkpoint& checkpoint = assembly.newest->checkpoint;
+    const uint32_t slot = checkpoint.find_slot(disk.superblock->disk_uuid).value();
+    if (slot >= layout.get_member_count() && disk.superblock->checkpoint.id >= checkpoint.slots[slot].confirmed)
+      listed_slots.insert(slot);
+  }
   const uint64_t row_count = layout.get_row_count();
   // A disk has billions of rows, so a range is skipped if k listed members have all of it.
   constexpr uint64_t kCheckedRowCount = 65536;
@@ -141,12 +163,12 @@ Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assemb
       row = rows.end - 1;
       continue;
     }
-    const BitMask invalid_members = listed_members & validity.get_invalid_members(row);
-    if ((listed_members - invalid_members).get_count() >= layout.data_count) continue;
+    const BitMask readable_members = validity.get_readable_members(row, listed_slots);
+    if (readable_members.get_count() >= layout.data_count) continue;
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "row {} has fewer than {} valid blocks on the listed disks, because that of member {} lacks "
                          "it, and {}",
-                         row, layout.data_count, *invalid_members.begin(), advice);
+                         row, layout.data_count, *(listed_members - readable_members).begin(), advice);
   }
   co_return Status{};
 }
@@ -186,7 +208,7 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
   }
   for (Result<Superblock>& superblock : superblocks) {
     undo_switch(superblock->checkpoint, address_by_uuid);
-    restore_listed_disks(*superblock, address_by_uuid);
+    co_await restore_listed_disks(connector, *superblock, address_by_uuid);
   }
   const Assembly assembly = assemble_set(disks);
   ECVOL_CO_RETURN_IF_ERROR(check_assembly(assembly, disks));
@@ -206,13 +228,6 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
     checkpoint.spare_addresses.clear();
     checkpoint.pending_switches.clear();
     checkpoint.previous_disks.clear();
-    // The first controller ends a copy whose target stays with the original set.
-    if (checkpoint.slots.size() > assembly.newest->layout.get_member_count())
-      checkpoint.slots.back().is_offline = checkpoint.slots.back().address.empty();
-    for (AlternateRecord& alternate : checkpoint.alternates) {
-      alternate.disk.address.clear();
-      alternate.is_replacement = false;
-    }
     writes.push_back(rewrite_disk(connector, addresses[index], *superblocks[index]));
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(writes)));

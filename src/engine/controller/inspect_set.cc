@@ -190,7 +190,7 @@ Task<Status> load_marks(std::vector<OpenDisk>& members, const Checkpoint& checkp
 Task<std::vector<Superblock>> read_other_members(DiskConnector& connector, const Superblock& superblock) {
   std::vector<Task<Result<Superblock>>> probes;
   for (const MemberRecord& record : superblock.checkpoint.slots) {
-    if (record.disk_uuid != superblock.disk_uuid)
+    if (record.disk_uuid != superblock.disk_uuid && record.has_active_role())
       probes.push_back(probe_superblock(connector, record.address, EngineOptions().absence_timeout));
   }
   std::vector<Superblock> others;
@@ -204,7 +204,8 @@ Task<std::vector<Superblock>> read_other_members(DiskConnector& connector, const
 DiskRole get_disk_role(const Superblock& superblock, const Checkpoint& newest, size_t other_member_count) {
   if (!superblock.has_checkpoint()) return DiskRole::kClaimed;
   const std::optional<uint32_t> slot = newest.find_slot(superblock.disk_uuid);
-  if (!slot) return newest.find_alternate_disk(superblock.disk_uuid) ? DiskRole::kAlternate : DiskRole::kRetired;
+  if (newest.find_former_disk(superblock.disk_uuid) != nullptr) return DiskRole::kAlternate;
+  if (!slot) return DiskRole::kRetired;
   if (superblock.checkpoint.id < newest.slots[*slot].confirmed) return DiskRole::kOutdated;
   // With this disk they are p + 1, of which one holds the last committed checkpoint.
   return other_member_count >= superblock.layout.parity_count ? DiskRole::kMember : DiskRole::kUnconfirmed;
@@ -264,10 +265,11 @@ Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string
     if (other.checkpoint.id > checkpoint.id) checkpoint = other.checkpoint;
   }
   std::optional<uint32_t> member_index = checkpoint.find_slot(superblock.disk_uuid);
-  if (member_index == layout.get_incoming_slot()) member_index = checkpoint.copied_member;
-  if (const std::optional<AlternateRecord> alternate = checkpoint.find_alternate_disk(superblock.disk_uuid);
-      alternate && !member_index)
-    member_index = alternate->member;
+  if (member_index) {
+    member_index = checkpoint.get_member(*member_index);
+  } else if (checkpoint.find_former_disk(superblock.disk_uuid) != nullptr) {
+    member_index = checkpoint.pending_switches.front().member;
+  }
   BitMask present_slots = BitMask::make_prefix(layout.get_slot_count());
   for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
     const MemberRecord& record = checkpoint.slots[slot];

@@ -55,7 +55,7 @@ enum class DiskRole : uint8_t {
   kOutdated,     // An older copy of a member.
   kRetired,
   kClaimed,    // A spare, or a replacement that was never used.
-  kAlternate,  // A former disk that may still be needed, or a replacement that waits.
+  kAlternate,  // A former disk that may still be needed.
 };
 
 struct DiskDescription {

@@ -36,13 +36,13 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
   } else {
     member.state = MemberState::kInSync;
   }
-  if (checkpoint.slots.size() > layout.get_incoming_slot() && checkpoint.copied_member == index) {
-    member.incoming_address = checkpoint.slots.back().address;
-    member.incoming_disk_uuid = checkpoint.slots.back().disk_uuid.to_string();
+  if (const std::optional<uint32_t> slot = checkpoint.find_copy_target(index)) {
+    const MemberRecord& target = checkpoint.slots[*slot];
+    member.incoming_address = target.address;
+    member.incoming_disk_uuid = target.disk_uuid.to_string();
     // A set that has moved forgets the address of a target that is not listed.
-    if (!member.incoming_address.empty()) set_rebuild(checkpoint.slots.back());
-    if (!member.is_reachable && reachable_slots.contains(layout.get_incoming_slot()))
-      member.state = MemberState::kRebuilding;
+    if (!member.incoming_address.empty()) set_rebuild(target);
+    if (!member.is_reachable && reachable_slots.contains(*slot)) member.state = MemberState::kRebuilding;
   }
   // The previous disk may be needed until the switch has ended (M15).
   for (const SwitchRecord& entry : checkpoint.pending_switches) {
@@ -51,13 +51,10 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
     member.incoming_disk_uuid = std::exchange(member.disk_uuid, entry.outgoing_disk.disk_uuid.to_string());
     set_rebuild({.cursor = layout.get_row_count()});
   }
-  if (const AlternateRecord* const alternate = checkpoint.find_waiting_replacement(index)) {
-    member.incoming_address = alternate->disk.address;
-    member.incoming_disk_uuid = alternate->disk.disk_uuid.to_string();
-    if (!member.incoming_address.empty()) set_rebuild(alternate->disk);
-  }
-  for (const AlternateRecord& alternate : checkpoint.list_alternates(index)) {
-    if (!alternate.is_replacement && member.former_address.empty()) member.former_address = alternate.disk.address;
+  for (const uint32_t slot : checkpoint.list_slots(SlotRole::kFormer, index)) {
+    const MemberRecord& former = checkpoint.slots[slot];
+    if (member.former_address.empty() && former.disk_uuid.to_string() != member.disk_uuid)
+      member.former_address = former.address;
   }
   return member;
 }

@@ -12,6 +12,8 @@ namespace ecvol {
 
 inline constexpr uint32_t kMaxMemberCount = 32;
 inline constexpr uint32_t kMaxParityCount = 4;
+inline constexpr uint32_t kMaxMirrorCount = 8;
+inline constexpr uint32_t kMaxSlotCount = kMaxMemberCount + kMaxMirrorCount;
 inline constexpr uint32_t kMaxLaneCount = 17;
 inline constexpr uint64_t kSuperblockSlotSize = 16 * kKiB;
 inline constexpr uint64_t kStateLogOffset = 2 * kSuperblockSlotSize;
@@ -66,12 +68,10 @@ struct Layout {
   bool is_valid() const;
 
   uint32_t get_member_count() const { return data_count + parity_count; }
-  // A slot is a member, or the disk that receives a copy of a working member.
-  uint32_t get_incoming_slot() const { return get_member_count(); }
-  uint32_t get_slot_count() const { return get_member_count() + 1; }
-  // An alternate disk gets no I/O. Its slot, one of n, only records the rows that it lacks.
-  uint32_t get_alternate_slot(uint32_t index) const { return get_slot_count() + index % get_member_count(); }
-  uint32_t get_tracked_slot_count() const { return get_slot_count() + get_member_count(); }
+  // A slot holds one disk. The first n hold the members' primaries, and each further one a mirror of any member.
+  uint32_t get_slot_count() const { return std::min(get_log_index_count(), get_member_count() + kMaxMirrorCount); }
+  // The number of disks whose marks the state log can name.
+  uint32_t get_log_index_count() const { return 2 * get_member_count() + 1; }
   BitMask get_all_members() const { return BitMask::make_prefix(get_member_count()); }
   BitMask get_data_positions() const { return BitMask::make_prefix(data_count); }
   BitMask get_parity_positions() const { return get_all_members() - get_data_positions(); }

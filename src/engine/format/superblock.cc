@@ -36,17 +36,17 @@ bool are_addresses_valid(const Checkpoint& checkpoint) {
          std::ranges::all_of(checkpoint.spare_addresses, is_valid);
 }
 
-bool are_alternates_valid(const Checkpoint& checkpoint, const Layout& layout) {
-  std::vector<uint8_t> slots(checkpoint.log_indexes.empty() ? 0 : layout.get_tracked_slot_count());
-  std::iota(slots.begin(), slots.end(), 0);
-  const auto get_slot = [&](const AlternateRecord& alternate) { return alternate.get_slot(layout); };
-  return std::ranges::is_permutation(checkpoint.log_indexes, slots) &&
-         checkpoint.alternates.size() <= kMaxAlternateCount &&
-         std::ranges::all_of(checkpoint.alternates, [&](const AlternateRecord& alternate) {
-           return alternate.member < layout.get_member_count() && alternate.slot_offset < layout.get_member_count() &&
-                  std::ranges::count(checkpoint.alternates, get_slot(alternate), get_slot) == 1 &&
-                  alternate.disk.address.size() <= kMaxAddressLength && alternate.disk.cursor <= layout.get_row_count();
-         });
+bool are_slots_valid(const Checkpoint& checkpoint, const Layout& layout) {
+  std::vector<uint8_t> log_indexes(checkpoint.log_indexes.empty() ? 0 : layout.get_log_index_count());
+  std::iota(log_indexes.begin(), log_indexes.end(), 0);
+  const auto is_valid = [&](const MemberRecord& record) {
+    const bool is_mirror = record.role == SlotRole::kCopyTarget || record.role == SlotRole::kFormer;
+    return record.role <= SlotRole::kVacant && record.mirrored_member < layout.get_member_count() &&
+           record.cursor <= layout.get_row_count() && (!is_mirror || record.is_out_of_sync);
+  };
+  return std::ranges::is_permutation(checkpoint.log_indexes, log_indexes) &&
+         checkpoint.slots.size() <= layout.get_slot_count() && std::ranges::all_of(checkpoint.slots, is_valid) &&
+         checkpoint.list_slots(SlotRole::kPrimary) == layout.get_all_members();
 }
 
 bool are_switches_valid(const Checkpoint& checkpoint, const Layout& layout) {
@@ -68,17 +68,13 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
     return checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
            encode_value(checkpoint) == encode_value(Checkpoint{.lease_nanoseconds = checkpoint.lease_nanoseconds});
   const size_t lane_count = checkpoint.journals.size() / 2;
-  return (checkpoint.slots.size() == layout.get_member_count() || checkpoint.slots.size() == layout.get_slot_count()) &&
-         checkpoint.copied_member < layout.get_member_count() && checkpoint.journals.size() % 2 == 0 &&
-         lane_count >= 2 && lane_count <= layout.get_max_lane_count() &&
-         checkpoint.state_log_length <= layout.get_state_log_size() &&
+  return are_slots_valid(checkpoint, layout) && checkpoint.journals.size() % 2 == 0 && lane_count >= 2 &&
+         lane_count <= layout.get_max_lane_count() && checkpoint.state_log_length <= layout.get_state_log_size() &&
          checkpoint.state_log_snapshot_length <= checkpoint.state_log_length &&
          checkpoint.scrub.cursor <= layout.get_row_count() && checkpoint.lease_nanoseconds <= kMaxLeaseNanoseconds &&
-         are_addresses_valid(checkpoint) && are_alternates_valid(checkpoint, layout) &&
-         are_switches_valid(checkpoint, layout) && are_previous_disks_valid(checkpoint, layout) &&
-         checkpoint.checksums.is_valid(layout) &&
-         (checkpoint.hash_secret.empty() || checkpoint.hash_secret.size() == kHashSecretSize) &&
-         std::ranges::all_of(checkpoint.slots, [&](const auto& slot) { return slot.cursor <= layout.get_row_count(); });
+         are_addresses_valid(checkpoint) && are_switches_valid(checkpoint, layout) &&
+         are_previous_disks_valid(checkpoint, layout) && checkpoint.checksums.is_valid(layout) &&
+         (checkpoint.hash_secret.empty() || checkpoint.hash_secret.size() == kHashSecretSize);
 }
 
 // No invariant depends on these fields.
@@ -86,7 +82,6 @@ void remove_descriptions(Superblock& superblock) {
   Checkpoint& checkpoint = superblock.checkpoint;
   const auto remove_description = [](MemberRecord& record) { record.model = record.drive_slot = ""; };
   std::ranges::for_each(checkpoint.slots, remove_description);
-  std::ranges::for_each(checkpoint.alternates, remove_description, &AlternateRecord::disk);
   std::ranges::for_each(checkpoint.pending_switches, remove_description, &SwitchRecord::outgoing_disk);
   checkpoint.former_drives.clear();
   checkpoint.spare_drives.clear();
@@ -94,8 +89,9 @@ void remove_descriptions(Superblock& superblock) {
 
 void remove_optional_fields(Superblock& superblock) {
   for (MemberRecord& record : superblock.checkpoint.slots) record.serial_number = "";
-  for (AlternateRecord& alternate : superblock.checkpoint.alternates)
-    alternate.disk.address = alternate.disk.serial_number = "";
+  for (MemberRecord& record : superblock.checkpoint.slots) {
+    if (record.role != SlotRole::kPrimary) record.address.clear();
+  }
   for (SwitchRecord& entry : superblock.checkpoint.pending_switches)
     entry.outgoing_disk = {.disk_uuid = entry.outgoing_disk.disk_uuid, .confirmed = entry.outgoing_disk.confirmed};
   Lineage& lineage = superblock.checkpoint.lineage;
@@ -140,8 +136,9 @@ Result<Superblock> decode_slot(Bytes slot) {
   }
   Superblock superblock{.stored_format_version = header.format_version};
   Decoder decoder(slot.subspan(sizeof(header), header.body_length), header.format_version);
+  bool are_mirrors_valid = true;
   if (header.format_version <= kLastPositionalVersion) {
-    decode_positional_superblock(decoder, superblock);
+    are_mirrors_valid = decode_positional_superblock(decoder, superblock);
   } else {
     decoder(superblock);
   }
@@ -149,7 +146,7 @@ Result<Superblock> decode_slot(Bytes slot) {
     return make_error(ErrorCode::kUnimplemented, "the required superblock field with tag {} is unknown to this release",
                       *tag);
   }
-  if (!decoder.is_ok() || !superblock.layout.is_valid() ||
+  if (!decoder.is_ok() || !are_mirrors_valid || !superblock.layout.is_valid() ||
       !is_checkpoint_valid(superblock.checkpoint, superblock.layout)) {
     return make_error(ErrorCode::kNotFound, "the superblock of format version {} has a field out of range",
                       header.format_version);
@@ -198,42 +195,69 @@ Bytes Checkpoint::ensure_hash_secret() {
   return hash_secret;
 }
 
-std::vector<AlternateRecord> Checkpoint::list_alternates(uint32_t member) const {
-  std::vector<AlternateRecord> records = alternates;
-  std::erase_if(records, [&](const AlternateRecord& alternate) { return alternate.member != member; });
-  return records;
+BitMask Checkpoint::list_slots(SlotRole role, std::optional<uint32_t> member) const {
+  BitMask found;
+  for (uint32_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot].role == role && (!member || get_member(slot) == *member)) found.insert(slot);
+  }
+  return found;
 }
 
-const AlternateRecord* Checkpoint::find_waiting_replacement(uint32_t member) const {
-  const auto found = std::ranges::find_if(alternates, [&](const AlternateRecord& alternate) {
-    return alternate.member == member && alternate.is_replacement;
-  });
-  return found != alternates.end() ? &*found : nullptr;
-}
-
-std::optional<AlternateRecord> Checkpoint::find_alternate_disk(const Uuid& disk_uuid) const {
-  for (const AlternateRecord& alternate : alternates) {
-    if (alternate.disk.disk_uuid == disk_uuid) return alternate;
-  }
-  for (const SwitchRecord& entry : pending_switches) {
-    if (entry.outgoing_disk.disk_uuid == disk_uuid) return AlternateRecord{entry.member, false, entry.outgoing_disk};
-  }
-  return std::nullopt;
+std::optional<uint32_t> Checkpoint::find_copy_target(uint32_t member) const {
+  const BitMask targets = list_slots(SlotRole::kCopyTarget, member);
+  return targets.is_empty() ? std::nullopt : std::optional(*targets.begin());
 }
 
 std::optional<uint32_t> Checkpoint::find_slot(const Uuid& disk_uuid) const {
   const auto found = std::ranges::find(slots, disk_uuid, &MemberRecord::disk_uuid);
-  if (found == slots.end()) return std::nullopt;
+  if (found == slots.end() || found->role == SlotRole::kVacant) return std::nullopt;
   return found - slots.begin();
 }
 
-void Checkpoint::move_slot(uint32_t slot, const std::string& address) {
-  const auto previous = std::ranges::find(slots, address, &MemberRecord::address);
-  if (previous != slots.end()) return std::swap(previous->address, slots[slot].address);
-  const std::string vacated_address = std::exchange(slots[slot].address, address);
-  for (AlternateRecord& alternate : alternates) {
-    if (alternate.disk.address == address) alternate.disk.address = vacated_address;
+const MemberRecord* Checkpoint::find_former_disk(const Uuid& disk_uuid) const {
+  if (const std::optional<uint32_t> slot = find_slot(disk_uuid))
+    return slots[*slot].role == SlotRole::kFormer ? &slots[*slot] : nullptr;
+  for (const SwitchRecord& entry : pending_switches) {
+    if (entry.outgoing_disk.disk_uuid == disk_uuid) return &entry.outgoing_disk;
   }
+  return nullptr;
+}
+
+void Checkpoint::exchange_roles(uint32_t slot, SlotRole outgoing_role, uint64_t row_count) {
+  MemberRecord& mirror = slots.at(slot);
+  ECVOL_CHECK(mirror.role == SlotRole::kCopyTarget || mirror.role == SlotRole::kFormer, slot);
+  ECVOL_CHECK(outgoing_role == SlotRole::kCopyTarget || outgoing_role == SlotRole::kFormer, slot);
+  const uint32_t member = mirror.mirrored_member;
+  MemberRecord& primary = slots[member];
+  std::swap(primary, mirror);
+  primary.role = SlotRole::kPrimary;
+  primary.mirrored_member = 0;
+  // These describe the member, and stay in its slot.
+  primary.is_out_of_sync = std::exchange(mirror.is_out_of_sync, true);
+  primary.has_lost_fragments = std::exchange(mirror.has_lost_fragments, false);
+  primary.is_rebuilding = primary.cursor < row_count;
+  mirror.is_rebuilding = true;
+  primary.is_copy_declined = primary.has_abandoned_copy = false;
+  mirror.role = outgoing_role;
+  mirror.mirrored_member = member;
+}
+
+void Checkpoint::vacate_slot(uint32_t slot) {
+  ECVOL_CHECK(slots.at(slot).role != SlotRole::kPrimary, slot);
+  slots[slot] = {.role = SlotRole::kVacant};
+  while (slots.back().role == SlotRole::kVacant) slots.pop_back();
+}
+
+void Checkpoint::move_slot(uint32_t slot, const std::string& address) {
+  // A former disk may share its address with its replacement.
+  const auto previous = std::ranges::find_if(
+      slots, [&](const MemberRecord& record) { return record.has_active_role() && record.address == address; });
+  if (previous != slots.end()) return std::swap(previous->address, slots[slot].address);
+  const std::string vacated_address = slots[slot].address;
+  for (const uint32_t former_slot : list_slots(SlotRole::kFormer)) {
+    if (slots[former_slot].address == address) slots[former_slot].address = vacated_address;
+  }
+  slots[slot].address = address;
   for (PreviousDiskRecord& entry : previous_disks) {
     if (entry.disk.address == address) entry.disk.address = vacated_address;
   }
@@ -252,7 +276,7 @@ void Checkpoint::exchange_spare_addresses(const std::string& first, const std::s
 AlignedBuffer encode_superblock(const Superblock& superblock) {
   const std::vector<uint8_t> body = encode_body(superblock);
   AlignedBuffer slot(round_up(sizeof(SlotHeader) + body.size(), kBlockSize));
-  ECVOL_CHECK(slot.size() <= kSuperblockSlotSize);
+  ECVOL_CHECK(slot.size() <= kSuperblockSlotSize, body.size());
   std::ranges::fill(slot.get_bytes(), 0);
   SlotHeader header{kMagic, 0, static_cast<uint32_t>(body.size()), kFormatVersion, 0};
   std::memcpy(slot.data(), &header, sizeof(header));

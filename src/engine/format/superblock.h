@@ -23,7 +23,6 @@ inline constexpr uint32_t kIncompatibleFeatureMask = 0xffff;
 inline constexpr std::array<std::string_view, 3> kFeatureNames = {"clones", "snapshots", "moves"};
 inline constexpr size_t kMaxAddressLength = 255;
 inline constexpr size_t kMaxSpareCount = 8;
-inline constexpr size_t kMaxAlternateCount = kMaxParityCount;
 inline constexpr size_t kMaxPreviousDiskCount = 8;
 
 struct Uuid {
@@ -34,6 +33,15 @@ struct Uuid {
   std::string to_string() const;
   auto operator<=>(const Uuid&) const = default;
   static void visit_fields(auto& self, auto& archive) { archive(self.high, self.low); }
+};
+
+// Every disk of a member gets its home writes and serves its reads. Only the primary votes and holds journal fragments.
+// The other disks are its mirrors, and always count as out of sync (M13).
+enum class SlotRole : uint8_t {
+  kPrimary,
+  kCopyTarget,  // It becomes the primary when it is complete.
+  kFormer,      // It is released when the member can do without it.
+  kVacant,      // The slot has no disk.
 };
 
 struct MemberRecord {
@@ -55,7 +63,11 @@ struct MemberRecord {
   std::string drive_slot{};
   bool is_copy_declined = false;    // The operator has cancelled a copy of this disk while it was failing.
   bool has_abandoned_copy = false;  // The last copy of this disk has ended because its target was given up.
+  SlotRole role = SlotRole::kPrimary;
+  uint32_t mirrored_member = 0;  // Of a mirror.
 
+  // A former disk is often dead or hung, so only its own connection attempts wait for it.
+  bool has_active_role() const { return role == SlotRole::kPrimary || role == SlotRole::kCopyTarget; }
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.disk_uuid, self.confirmed, self.cursor, self.address);
     archive.visit_required(2, self.is_out_of_sync, self.is_rebuilding, self.is_offline, self.has_lost_fragments);
@@ -63,20 +75,7 @@ struct MemberRecord {
     archive.visit_ignorable(4, self.serial_number);
     archive.visit_ignorable(5, self.model, self.drive_slot);
     archive.visit_ignorable(6, self.is_copy_declined, self.has_abandoned_copy);
-  }
-};
-
-// A further disk that holds rows of a member, and gets no writes. The state log has the rows that it lacks (M13).
-struct AlternateRecord {
-  uint32_t member = 0;
-  bool is_replacement = false;  // It waits for the incoming slot. Otherwise it is the member's former disk.
-  MemberRecord disk;
-  uint32_t slot_offset = 0;
-
-  uint32_t get_slot(const Layout& layout) const { return layout.get_alternate_slot(member + slot_offset); }
-  static void visit_tagged_fields(auto& self, auto& archive) {
-    archive.visit_required(1, self.member, self.slot_offset, self.is_replacement);
-    archive.visit_required(2, self.disk);
+    archive.visit_required(7, self.role, self.mirrored_member);
   }
 };
 
@@ -172,8 +171,7 @@ struct Checkpoint {
   bool is_stopped = false;         // The controller has stopped answering, and the journals are empty.
   bool can_serve = false;          // The controller reaches enough members; otherwise a standby may take over.
   bool is_rebuild_paused = false;
-  std::vector<MemberRecord> slots;     // The members, then the incoming disk if there is one.
-  uint32_t copied_member = 0;          // The member that the incoming disk will replace.
+  std::vector<MemberRecord> slots;     // The primaries, then the mirrors. The last one is not vacant.
   std::vector<JournalState> journals;  // For each lane the data journal, then the intent journal.
   JournalRegionState journal_region;
   uint64_t state_log_length = 0;
@@ -184,10 +182,9 @@ struct Checkpoint {
   std::vector<std::string> spare_addresses;
   ChecksumRecord checksums;
   Lineage lineage;
-  std::vector<DriveRecord> former_drives{};   // The last replaced ones, oldest first.
-  std::vector<DriveRecord> spare_drives{};    // As of each spare's last reservation.
-  std::vector<AlternateRecord> alternates{};  // At most one of a member's is a replacement.
-  // By tracked slot, the index of its dirty and repairable marks in the state log. Empty if that is the slot.
+  std::vector<DriveRecord> former_drives{};  // The last replaced ones, oldest first.
+  std::vector<DriveRecord> spare_drives{};   // As of each spare's last reservation.
+  // By slot, the index of its dirty and repairable marks in the state log. Empty if that is the slot.
   std::vector<uint8_t> log_indexes{};
   std::vector<uint8_t> hash_secret;              // Empty until a controller of format version 3 takes the set over.
   std::vector<SwitchRecord> pending_switches{};  // At most one, until a checkpoint with it is known to be committed.
@@ -201,30 +198,36 @@ struct Checkpoint {
     archive.visit_required(4, self.can_serve);
     archive.visit_required(5, self.is_rebuild_paused);
     archive.visit_required(6, self.slots);
-    archive.visit_required(7, self.copied_member);
-    archive.visit_required(8, self.journals);
-    archive.visit_required(9, self.journal_region);
-    archive.visit_required(10, self.state_log_length, self.state_log_crc, self.state_log_snapshot_length);
-    archive.visit_required(11, self.has_bad_blocks);
-    archive.visit_ignorable(12, self.scrub);
-    archive.visit_required(13, self.spare_addresses);
-    archive.visit_required(14, self.checksums);
-    archive.visit_required(15, self.lineage);
-    archive.visit_ignorable(16, self.former_drives);
-    archive.visit_ignorable(17, self.spare_drives);
-    archive.visit_required(18, self.alternates);
-    archive.visit_required(19, self.log_indexes);
-    archive.visit_required(20, self.hash_secret);
-    archive.visit_required(21, self.pending_switches);
-    archive.visit_required(22, self.previous_disks);
+    archive.visit_required(7, self.journals);
+    archive.visit_required(8, self.journal_region);
+    archive.visit_required(9, self.state_log_length, self.state_log_crc, self.state_log_snapshot_length);
+    archive.visit_required(10, self.has_bad_blocks);
+    archive.visit_ignorable(11, self.scrub);
+    archive.visit_required(12, self.spare_addresses);
+    archive.visit_required(13, self.checksums);
+    archive.visit_required(14, self.lineage);
+    archive.visit_ignorable(15, self.former_drives);
+    archive.visit_ignorable(16, self.spare_drives);
+    archive.visit_required(17, self.log_indexes);
+    archive.visit_required(18, self.hash_secret);
+    archive.visit_required(19, self.pending_switches);
+    archive.visit_required(20, self.previous_disks);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();
-  std::vector<AlternateRecord> list_alternates(uint32_t member) const;
-  const AlternateRecord* find_waiting_replacement(uint32_t member) const;
-  // Also finds the outgoing disk of a pending switch.
-  std::optional<AlternateRecord> find_alternate_disk(const Uuid& disk_uuid) const;
+  uint32_t get_member(uint32_t slot) const {
+    return slots[slot].role == SlotRole::kPrimary ? slot : slots[slot].mirrored_member;
+  }
+  // The slots with `role`, of one member or of all.
+  BitMask list_slots(SlotRole role, std::optional<uint32_t> member = std::nullopt) const;
+  std::optional<uint32_t> find_copy_target(uint32_t member) const;
   std::optional<uint32_t> find_slot(const Uuid& disk_uuid) const;
+  // Null unless the disk is a former disk, or the released outgoing disk of a pending switch.
+  const MemberRecord* find_former_disk(const Uuid& disk_uuid) const;
+  // Makes the mirror in `slot` the primary of its member, and the primary a mirror with `outgoing_role`. The caller
+  // exchanges their marks.
+  void exchange_roles(uint32_t slot, SlotRole outgoing_role, uint64_t row_count);
+  void vacate_slot(uint32_t slot);
   // A disk that was recorded at `address` gets the vacated one, so that no address is forgotten when two disks swap.
   void move_slot(uint32_t slot, const std::string& address);
   // Each spare that is recorded at one of the two addresses gets the other one.

@@ -25,15 +25,16 @@ BitMask JournalRecovery::Findings::get_scanned_members() const {
   return members;
 }
 
-// A checkpoint of format version 3 lists no previous disks, but a member's other disks may still have its fragments.
+// A checkpoint of format version 3 lists no previous disks, but a member's mirrors may still have its fragments.
 void JournalRecovery::Findings::add_unlisted_disks(const Checkpoint& checkpoint, const Layout& layout) {
   BitMask members = members_with_lost_fragments;
   for (const PreviousDiskScan& previous : previous_disks) members.erase(previous.record.member);
   const auto add_disk = [&](uint32_t member, const MemberRecord& disk) {
     if (members.contains(member)) previous_disks.push_back({.record = {member, disk}, .is_listed = false});
   };
-  for (const AlternateRecord& alternate : checkpoint.alternates) add_disk(alternate.member, alternate.disk);
-  if (checkpoint.slots.size() > layout.get_incoming_slot()) add_disk(checkpoint.copied_member, checkpoint.slots.back());
+  for (uint32_t slot = layout.get_member_count(); slot < checkpoint.slots.size(); ++slot) {
+    if (checkpoint.slots[slot].role != SlotRole::kVacant) add_disk(checkpoint.get_member(slot), checkpoint.slots[slot]);
+  }
 }
 
 bool JournalRecovery::Findings::may_hide_record(uint32_t member, uint32_t journal, uint64_t sequence) const {
@@ -136,7 +137,7 @@ Task<> JournalRecovery::scan_previous_disk(Membership& membership, PreviousDiskS
   if (!previous.disk.ok()) co_return;
   // Its segments belong to no member.
   Result<std::unique_ptr<SegmentScan>> scan =
-      co_await scan_disk(context_.layout.get_incoming_slot(), BlockReader(context_, *previous.disk),
+      co_await scan_disk(context_.layout.get_member_count(), BlockReader(context_, *previous.disk),
                          previous.record.disk.disk_uuid, findings);
   if (!scan.ok()) co_return;
   // Another set may have claimed the disk during the scan.
@@ -182,7 +183,7 @@ Task<Result<std::vector<RecoveredJournal>>> JournalRecovery::read_journals(Membe
   report_corruptions(findings, *prefixes);
 
   std::vector<RecoveredJournal> journals;
-  std::vector<LiveSegments> live_segments(layout.get_slot_count());
+  std::vector<LiveSegments> live_segments(layout.get_member_count() + 1);
   for (const FoundRecords::Prefix& prefix : *prefixes) {
     journals.push_back(findings.records.take_records(prefix, live_segments));
     if (prefix.journal % 2 == 0) {

@@ -127,9 +127,7 @@ Task<> Destager::resolve_undetermined_rows() {
   std::vector<SessionId> session_ids;
   size_t idle_round_count = 0;
   while (!undetermined_rows_.empty()) {
-    std::vector<SessionId> current_ids;
-    for (const uint32_t member : context_.layout.get_all_members())
-      current_ids.push_back(array_.sessions.get_session_id(member));
+    const std::vector<SessionId> current_ids = array_.sessions.list_session_ids();
     std::vector<std::optional<RecoveredRow>> recovered_rows;
     if (std::exchange(session_ids, current_ids) != current_ids || ++idle_round_count >= kMaxIdleRoundCount) {
       for (WitnessedRow& row : undetermined_rows_) row.cached = cache_.get_positions(row.update.row);

@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "engine/array/other_disks.h"
 #include "engine/array/row_reader.h"
 #include "engine/checksum/row_solver.h"
 #include "engine/lane/parity_witness.h"
@@ -162,7 +161,7 @@ std::optional<RowBlocks> decode_torn_parities(const Context& context, const Stor
 Task<> write_parity(Array& array, Channels& channels, BlockLocation location, SessionId session_id, Block block) {
   const Layout& layout = array.context.layout;
   const uint32_t member = layout.get_member(location.row, location.position);
-  array.invalidate_other_disks(location.row, member);
+  array.validity.invalidate_mirrors(member, location.row);
   if (session_id != kNoSession) {
     MemberIo io{
         .operation = DiskOperation::kWrite, .force_unit_access = true, .offset = layout.get_row_offset(location.row)};

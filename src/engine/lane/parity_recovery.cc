@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "engine/array/other_disks.h"
-
 namespace ecvol {
 namespace {
 
@@ -26,9 +24,7 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
       for (WitnessedRow& row : chunk) add_row(row);
       while (!context_.scope.is_stopped() && start_round()) co_await wait_for_round();
       for (const uint32_t member : layout_.get_all_members()) {
-        std::vector<uint32_t> slots = array_.validity.list_alternate_slots(member);
-        if (is_being_copied(array_.sessions, member)) slots.push_back(layout_.get_incoming_slot());
-        for (const uint32_t slot : slots) co_await solve_with_other_disk(member, slot);
+        for (const uint32_t slot : array_.validity.get_mirror_slots(member)) co_await solve_with_mirror(member, slot);
       }
       for (Row& row : rows_) results.push_back(finish_row(row));
       rows_.clear();
@@ -47,20 +43,20 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
   };
 
   void add_row(WitnessedRow& row) {
-    // A window writes an invalid parity from the row's other blocks. After a switch, that would invalidate the parity
-    // on all disks of its member until then (M13).
+    // A window writes an invalid parity from the row's other blocks. A mirror may have it valid, and needs the new one
+    // (M13).
     RowUpdate& update = row.update;
     const Validity& validity = array_.validity;
     for (const uint32_t member : validity.get_invalid_members(update.row)) {
-      if (!validity.has_mark(member, RowMark::kDirty, update.row) || !has_other_disk(array_.sessions, validity, member))
+      if (!validity.has_mark(member, RowMark::kDirty, update.row) || validity.get_mirror_slots(member).is_empty())
         update.witnessed_parities.erase(layout_.get_position(update.row, member));
     }
     rows_.push_back({row, ParitySolver(layout_, context_.code, context_.hash, row)});
   }
 
-  // The member's other disk in `slot` may have been the member when the intent was written. Its marks are ignored,
+  // The member's mirror in `slot` may have been its primary when the intent was written. Its marks are ignored,
   // because a repeated write makes a row dirty there without changing it, and the witnesses check the result (W3).
-  Task<> solve_with_other_disk(uint32_t member, uint32_t slot) {
+  Task<> solve_with_mirror(uint32_t member, uint32_t slot) {
     std::vector<Row*> unsolved_rows;
     std::vector<uint64_t> array_rows;
     for (Row& row : rows_) {
@@ -69,9 +65,17 @@ class ParityRecovery : public std::enable_shared_from_this<ParityRecovery> {
       unsolved_rows.push_back(&row);
       array_rows.push_back(array_row);
     }
-    if (array_rows.empty() || context_.scope.is_stopped()) co_return;
-    const std::vector<Block> blocks =
-        co_await read_unchecked_blocks(array_, channels_, array_.read_alternate, member, slot, array_rows);
+    if (array_rows.empty()) co_return;
+    Sessions& sessions = array_.sessions;
+    co_await context_.scope.wait_until(sessions.changed,
+                                       [&] { return !sessions.connecting_mirrors.load().contains(slot); });
+    const SessionId session_id = sessions.get_session_id(slot);
+    if (session_id == kNoSession || array_.validity.get_member(slot) != member) co_return;
+    std::vector<Task<Block>> reads;
+    reads.reserve(array_rows.size());
+    for (const uint64_t row : array_rows)
+      reads.push_back(read_slot_block(channels_, slot, session_id, layout_.get_row_offset(row)));
+    const std::vector<Block> blocks = co_await run_all(std::move(reads));
     for (size_t index = 0; index < blocks.size(); ++index) {
       if (blocks[index])
         unsolved_rows[index]->solver.solve_with_other_block(layout_.get_position(array_rows[index], member),

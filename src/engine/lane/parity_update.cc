@@ -18,9 +18,11 @@ void encode_parity(const Context& context, RowUpdate& update, BitMask parities, 
   context.code.compute_positions(kBlockSize, context.layout.get_data_positions(), buffers, parities, buffers);
 }
 
-// Whether the blocks of a read-modify-write are those that the members store durably, as replay assumes (W2).
+// Whether the blocks of a read-modify-write are those that the primaries store durably, as replay assumes (W2).
+// A member with a connected mirror may switch to it, and the mirror may have supplied the block.
 bool can_use_witnesses(const Array& array, const RowRead& read) {
-  const BitMask invalid = array.context.layout.get_positions(read.row, array.validity.get_invalid_members(read.row));
+  const BitMask invalid = array.context.layout.get_positions(
+      read.row, array.validity.get_invalid_members(read.row) | array.sessions.get_members_with_connected_mirror());
   return (read.first_choice & array.context.layout.get_data_positions()).get_count() <= kMaxWitnessedDataCount &&
          !read.is_decoded && (read.present - read.distrusted - invalid).contains_all(read.first_choice) &&
          (read.published.is_empty() || array.overlay.is_row_flushed(read.row));
@@ -83,7 +85,7 @@ BitMask get_changed_positions(const Layout& layout, const RowUpdate& update) {
 bool needs_all_data(const Array& array, uint64_t row, BitMask changed) {
   const Layout& layout = array.context.layout;
   const BitMask valid = layout.get_all_members() - array.validity.get_invalid_members(row);
-  const BitMask available = valid & array.sessions.get_connected_members();
+  const BitMask available = array.sessions.get_readable_members(row);
   if (available.get_count() != layout.data_count) return available.get_count() < layout.data_count;
   return !(layout.get_positions(row, valid - available) & (changed | layout.get_parity_positions())).is_empty();
 }
@@ -96,12 +98,12 @@ RowRead plan_reconstruct_write(const Layout& layout, uint64_t row, BitMask chang
   return read;
 }
 
-// The parities that Array::try_omit_parity() will probably leave out.
+// The parities that Validity::try_omit_on_all_disks() will probably leave out.
 BitMask predict_omitted_parities(const Array& array, uint64_t row) {
   const Layout& layout = array.context.layout;
   BitMask members = array.sessions.out_of_sync_members.load();
   if (members.is_empty()) return {};
-  members = members - (array.sessions.get_connected_members() - array.validity.get_invalid_members(row));
+  members = members - array.sessions.get_readable_members(row);
   return layout.get_positions(row, members) & layout.get_parity_positions();
 }
 
@@ -112,7 +114,7 @@ std::optional<BitMask> omit_unread_parities(Array& array, const RowRead& read, B
   if (read.second_choice && needs_all_data(array, read.row, changed)) return std::nullopt;
   BitMask parities = layout.get_parity_positions();
   for (const uint32_t position : parities - read.first_choice) {
-    if (array.try_omit_parity(read.row, layout.get_member(read.row, position))) {
+    if (array.validity.try_omit_on_all_disks(layout.get_member(read.row, position), read.row)) {
       parities.erase(position);
     } else if (read.second_choice) {
       return std::nullopt;

@@ -8,12 +8,26 @@
 namespace ecvol {
 namespace {
 
-// This controller itself writes its spares, lists its former disks, and may have written the overwritable disk until a
+// This controller itself writes its spares and its former disks, and may have written the overwritable disk until a
 // moment ago.
 bool is_own_disk(const MemberTable& table, const Result<Superblock>& superblock, const ClaimOptions& options) {
   return superblock.ok() && table.is_of_this_set(*superblock) &&
          (!superblock->has_checkpoint() || superblock->disk_uuid == options.overwritable_uuid ||
-          table.state.find_alternate_disk(superblock->disk_uuid));
+          table.state.find_former_disk(superblock->disk_uuid) != nullptr);
+}
+
+// Fails if `superblock` is of a former disk that the set still needs.
+Status check_former_disk(const MemberTable& table, const Superblock& superblock, const std::string& address) {
+  const MemberRecord* const record = table.state.find_former_disk(superblock.disk_uuid);
+  if (record == nullptr || !table.is_current_disk(*record, superblock)) return {};
+  const std::optional<uint32_t> slot = table.find_slot(superblock);
+  const uint32_t member = slot ? table.state.get_member(*slot) : table.state.pending_switches.front().member;
+  if (!slot || !table.can_switch())
+    return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as a second disk of member {}", address,
+                      member);
+  if (!table.has_required_blocks(*slot, BitMask::make_single(member))) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "disk {} is the former disk of member {}, and has blocks that damaged rows need", address, member);
 }
 
 Task<Status> check_claimable(MemberTable& table, DiskHandle& disk, ClaimOptions options) {
@@ -26,12 +40,27 @@ Task<Status> check_claimable(MemberTable& table, DiskHandle& disk, ClaimOptions 
   co_return make_error(ErrorCode::kUnavailable, "disk {} changed while it was being checked", disk.get_address());
 }
 
+// A former disk would otherwise get a new session, which preempts the claim.
+Task<Status> release_former_disk(MemberTable& table, DiskHandle& disk, ClaimOptions& options) {
+  const Result<Superblock> superblock = co_await disk.read_superblock();
+  const std::optional<uint32_t> slot = superblock.ok() ? table.find_slot(*superblock) : std::nullopt;
+  if (!slot || table.state.slots[*slot].role != SlotRole::kFormer ||
+      !table.is_current_disk(table.state.slots[*slot], *superblock)) {
+    co_return Status{};
+  }
+  ECVOL_CO_RETURN_IF_ERROR(check_former_disk(table, *superblock, disk.get_address()));
+  table.release_mirror(*slot);
+  options.overwritable_uuid = superblock->disk_uuid;
+  co_return Status{};
+}
+
 // The checks come before the reservation, which would disturb the disk's owner, and are repeated under it.
 Task<Result<DiskHandle>> reserve_new_disk(MemberTable& table, std::string address, ClaimOptions options) {
   const Duration timeout = table.context.options.absence_timeout;
   Result<DiskHandle> disk = co_await DiskHandle::open_read_only(table.connector, address, timeout);
   if (!disk.ok()) co_return disk;
   ECVOL_CO_RETURN_IF_ERROR(co_await check_claimable(table, *disk, options));
+  if (options.force) ECVOL_CO_RETURN_IF_ERROR(co_await release_former_disk(table, *disk, options));
   disk = co_await DiskHandle::reserve(table.connector, address, timeout);
   if (!disk.ok()) co_return disk;
   ECVOL_CO_RETURN_IF_ERROR(co_await check_claimable(table, *disk, options));
@@ -74,35 +103,24 @@ Task<Status> check_new_disk(MemberTable& table, DiskHandle& disk, ClaimOptions o
     const Status lineage_status =
         table.check_lineage(*superblock, {disk.get_address(), disk.get_drive_identity().serial_number});
     if (!lineage_status.ok()) co_return options.force ? Status{} : lineage_status;
-    if (const std::optional<uint32_t> slot = table.find_slot(*superblock)) {
+    if (const std::optional<uint32_t> slot = table.find_slot(*superblock);
+        slot && table.state.slots[*slot].has_active_role()) {
       // The current disk may have taken the address of its older copy since the caller's probe.
       const bool is_current = table.is_current_disk(table.state.slots[*slot], *superblock);
       if (superblock->disk_uuid == options.overwritable_uuid && (options.force || !is_current)) co_return Status{};
       co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as member {}", disk.get_address(),
-                           *slot < layout.get_member_count() ? *slot : table.state.copied_member);
+                           table.state.get_member(*slot));
     }
-    const std::optional<AlternateRecord> alternate = table.state.find_alternate_disk(superblock->disk_uuid);
-    if (alternate && table.is_of_this_set(*superblock) && superblock->checkpoint.id >= alternate->disk.confirmed) {
-      const uint32_t member = alternate->member;
-      if (alternate->is_replacement || !table.can_switch()) {
-        co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as a second disk of member {}",
-                             disk.get_address(), member);
-      }
-      if (table.has_required_blocks(member, alternate->get_slot(layout), {member})) {
-        co_return make_error(ErrorCode::kFailedPrecondition,
-                             "disk {} is the former disk of member {}, and has blocks that damaged rows need",
-                             disk.get_address(), member);
-      }
-    }
+    ECVOL_CO_RETURN_IF_ERROR(check_former_disk(table, *superblock, disk.get_address()));
   }
   co_return options.force ? Status{} : co_await disk.check_blank(table.set_uuid);
 }
 
 Status check_drive_unshared(const MemberTable& table, const std::string& address, const DriveIdentity& drive,
                             std::optional<uint32_t> replaced_member) {
-  for (uint32_t slot = 0; table.has_slot(slot); ++slot) {
-    const uint32_t member = slot < table.layout.get_member_count() ? slot : table.state.copied_member;
-    if (member == replaced_member) continue;
+  for (uint32_t slot = 0; slot < table.state.slots.size(); ++slot) {
+    const uint32_t member = table.state.get_member(slot);
+    if (member == replaced_member || !table.state.slots[slot].has_active_role()) continue;
     ECVOL_RETURN_IF_ERROR(check_other_drive(address, drive, fmt::format("member {}", member),
                                             table.get_member(slot).get_drive_identity()));
   }

@@ -21,29 +21,13 @@ Task<> DiskCommands::wait_for_session(uint32_t slot) {
       get_time() + context_.options.absence_timeout);
 }
 
-// Fails if the member's incoming or waiting disk has required blocks. `option` overrides the refusal.
-Status DiskCommands::check_copy_unneeded(uint32_t member, std::string_view option) const {
-  const AlternateRecord* const alternate = table_.state.find_waiting_replacement(member);
-  const bool is_waiting = alternate != nullptr;
-  if (!is_waiting && !table_.is_being_copied(member)) return {};
-  const uint32_t slot = is_waiting ? alternate->get_slot(table_.layout) : table_.layout.get_incoming_slot();
-  if (!table_.has_required_blocks(member, slot, {member})) return {};
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "the copy of member {} has blocks that its source lacks and damaged rows need; give them up with {}", member,
-      option);
-}
-
 void DiskCommands::decline_copy(uint32_t member) {
   MemberRecord& record = table_.state.slots[member];
   record.is_copy_declined = table_.slots[member].failure_detector.get_diagnosis(record.disk_uuid).has_value();
 }
 
 Status DiskCommands::check_replacement(uint32_t member, const ReplaceOptions& options) const {
-  if (!options.accept_data_loss) {
-    if (table_.is_being_copied(member)) ECVOL_RETURN_IF_ERROR(check_copy_unneeded(member, "--accept-data-loss"));
-    if (!is_working(member)) ECVOL_RETURN_IF_ERROR(table_.check_retention(member));
-  }
+  if (!options.accept_data_loss && !is_working(member)) ECVOL_RETURN_IF_ERROR(table_.check_retention(member));
   if (!is_working(member)) {
     const Status status = table_.check_failure_budget(member);
     // Unlike that of a dead disk, the content of this one is at hand.
@@ -58,10 +42,12 @@ Status DiskCommands::check_replacement(uint32_t member, const ReplaceOptions& op
     return make_error(status.code(), "{}; bring one back, or give up an unreachable member with --accept-data-loss",
                       get_message(status));
   }
-  if (table_.has_copy() && !table_.is_being_copied(member)) {
+  const std::optional<uint32_t> target = table_.state.find_copy_target(member);
+  if (!table_.has_mirror_slot(member) &&
+      (!target || table_.has_required_blocks(*target, BitMask::make_single(member)))) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "member {} is being copied; working disks are replaced one at a time",
-                      table_.state.copied_member);
+                      "the set has {} copy targets and former disks, which is the limit; wait for a copy to finish",
+                      table_.list_mirrors().get_count());
   }
   const BitMask disconnected = table_.layout.get_all_members() - table_.sessions.get_connected_members();
   if (options.needs_confirmation && !disconnected.is_empty()) {
@@ -108,9 +94,12 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
   if (!disk_uuid.ok()) co_return disk_uuid.status();
   ECVOL_CO_RETURN_IF_ERROR(check_replacement(member, options));
 
-  if (table_.is_being_copied(member)) copier_.cancel_copy();
-  if (is_working(member)) {
-    copier_.start_copy(member, *disk_uuid, address);
+  const bool is_copied = is_working(member);
+  if (const std::optional<uint32_t> target = table_.state.find_copy_target(member)) table_.end_copy(*target);
+  if (is_copied) {
+    if (!table_.has_mirror_slot(member))
+      co_return make_error(ErrorCode::kUnavailable, "member {} has just lost its session; repeat the command", member);
+    table_.start_copy(member, *disk_uuid, address);
   } else {
     if (!table_.check_failure_budget(member).ok()) {
       // A member with lost fragments returns to sync only after the tails advance, and with more than p members lost
@@ -128,7 +117,13 @@ Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, Re
 }
 
 Status DiskCommands::check_cancellation(uint32_t member, bool needs_confirmation) const {
-  if (needs_confirmation) ECVOL_RETURN_IF_ERROR(check_copy_unneeded(member, "--yes"));
+  const std::optional<uint32_t> target = table_.state.find_copy_target(member);
+  if (needs_confirmation && target && table_.has_required_blocks(*target, BitMask::make_single(member))) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the copy of member {} has blocks that its source lacks and damaged rows need; give them up with --yes",
+        member);
+  }
   if (!needs_confirmation || is_working(member) ||
       table_.sessions.get_lost_members().get_count() < table_.layout.parity_count) {
     return {};
@@ -142,24 +137,17 @@ Task<Status> DiskCommands::cancel_replacement(uint32_t member, bool needs_confir
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
   const MemberRecord& record = table_.state.slots[member];
-  if (const AlternateRecord* const alternate = table_.state.find_waiting_replacement(member)) {
+  if (const std::optional<uint32_t> target = table_.state.find_copy_target(member)) {
     ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
     context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
-                        member, alternate->disk.address);
-    table_.drop_alternate(alternate->disk.disk_uuid);
-    decline_copy(member);
-  } else if (table_.is_being_copied(member)) {
-    ECVOL_CO_RETURN_IF_ERROR(check_cancellation(member, needs_confirmation));
-    context_.emit_event(EventSeverity::kInfo, "copy_cancelled", "the copy of member {} to {} is cancelled on request",
-                        member, table_.state.slots.back().address);
-    copier_.cancel_copy();
+                        member, table_.state.slots[*target].address);
+    table_.release_mirror(*target);
     decline_copy(member);
   } else if (record.is_rebuilding && !record.address.empty()) {
     // The rebuilt rows may be what keeps the set readable without a member that died a moment ago.
     co_await table_.confirm_sessions();
     ECVOL_CO_RETURN_IF_ERROR(table_.check_failure_budget(member));
-    if (needs_confirmation &&
-        table_.has_required_blocks(member, member, table_.validity.list_alternate_slots(member))) {
+    if (needs_confirmation && table_.has_required_blocks(member, table_.validity.get_mirror_slots(member))) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "disk {} has blocks that damaged rows need; give them up with --yes", record.address);
     }
@@ -196,49 +184,50 @@ Task<Status> DiskCommands::set_offline(uint32_t member, bool needs_confirmation)
   co_return co_await commit_change();
 }
 
-Task<Status> DiskCommands::restore_alternate(AlternateRecord alternate, std::string address) {
-  const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
-  if (!lock.ok() && table_.sessions.get_connected_members().get_count() + 1 == table_.layout.data_count &&
-      !table_.has_session(alternate.member)) {
-    co_return make_error(lock.status().code(),
-                         "{}; if none will return, stop the controllers and run ecvol adopt on those and this disk",
-                         get_message(lock.status()));
+Task<Result<BitMask>> DiskCommands::select_slots(uint32_t member, std::string address) {
+  if (address.empty()) co_return table_.validity.get_slots(member);
+  const DiskProbe probe = co_await probe_disk(table_, address);
+  if (!probe.superblock.ok()) co_return probe.superblock.status();
+  const std::optional<uint32_t> slot = table_.find_slot(*probe.superblock);
+  if (!slot || table_.state.get_member(*slot) != member)
+    co_return make_error(ErrorCode::kInvalidArgument, "disk {} is not member {}", address, member);
+  if (table_.state.slots[*slot].role == SlotRole::kFormer &&
+      !table_.is_current_disk(table_.state.slots[*slot], *probe.superblock)) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is an older copy of the former disk of member {}",
+                         address, member);
   }
-  ECVOL_CO_RETURN_IF_ERROR(lock.status());
-  ECVOL_CO_RETURN_IF_ERROR(co_await alternates_.restore_disk(alternate, std::move(address)));
-  co_await wait_for_session(alternate.member);
-  co_return Status{};
+  if (!table_.has_session(*slot)) {
+    table_.state.move_slot(*slot, address);
+    table_.get_member(*slot).forget_drive_identity();
+  }
+  co_return BitMask::make_single(*slot);
 }
 
 Task<Status> DiskCommands::set_online(uint32_t member, std::string address) {
   ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
-  for (const AlternateRecord& alternate : table_.state.list_alternates(member)) {
-    if (address.empty() && alternate.disk.is_offline && !table_.state.slots[member].is_offline)
-      co_return co_await restore_alternate(alternate, "");
-  }
-  if (!address.empty()) {
-    const DiskProbe probe = co_await probe_disk(table_, address);
-    if (!probe.superblock.ok()) co_return probe.superblock.status();
-    for (const AlternateRecord& alternate : table_.state.list_alternates(member)) {
-      if (alternate.disk.disk_uuid == probe.superblock->disk_uuid)
-        co_return co_await restore_alternate(alternate, address);
-    }
-    if (table_.find_slot(*probe.superblock) != member)
-      co_return make_error(ErrorCode::kInvalidArgument, "disk {} is not member {}", address, member);
-    if (!table_.has_session(member)) {
-      table_.state.move_slot(member, address);
-      table_.get_member(member).forget_drive_identity();
-    }
-  }
-  if (std::exchange(table_.state.slots[member].is_offline, false)) {
-    // No attempt to connect was made while the member was offline, so its timeouts start now.
-    table_.get_member(member).set_online(get_time());
-    table_.slots[member].absence_timer = {};
+  const Result<BitMask> slots = co_await select_slots(member, address);
+  if (!slots.ok()) co_return slots.status();
+  // Without `address`, a mirror that is not offline is probably dead.
+  BitMask awaited_slots = address.empty() ? BitMask::make_single(member) : *slots;
+  for (const uint32_t slot : *slots) {
+    if (!std::exchange(table_.state.slots[slot].is_offline, false)) continue;
+    // No attempt to connect was made while the disk was offline, so its timeouts start now.
+    table_.get_member(slot).set_online(get_time());
+    table_.slots[slot].absence_timer = {};
+    awaited_slots.insert(slot);
   }
   table_.sessions.changed.notify_all();
   co_await context_.scope.wait_until(
-      table_.sessions.changed, [&] { return table_.has_session(member); },
+      table_.sessions.changed, [&] { return table_.sessions.get_connected_slots().contains_all(awaited_slots); },
       get_time() + context_.options.absence_timeout);
+  const BitMask connected = table_.sessions.get_connected_members();
+  if (connected.get_count() + 1 == table_.layout.data_count && !connected.contains(member) &&
+      awaited_slots != BitMask::make_single(member)) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "{} members are reachable, and a change of membership needs {}; if none will return, stop the "
+                         "controllers and run ecvol adopt on those and this disk",
+                         connected.get_count(), table_.layout.data_count);
+  }
   co_return co_await commit_change();
 }
 

@@ -1,7 +1,7 @@
 // The operator's changes to the members. Each returns once a checkpoint has committed it.
 #pragma once
 
-#include "engine/membership/alternate_disks.h"
+#include "engine/membership/member_table.h"
 #include "engine/membership/replace_options.h"
 
 namespace ecvol {
@@ -9,8 +9,7 @@ namespace ecvol {
 // Belongs to the control thread.
 class DiskCommands {
  public:
-  DiskCommands(MemberTable& table, MemberCopier& copier, AlternateDisks& alternates)
-      : table_(table), context_(table.context), copier_(copier), alternates_(alternates) {}
+  explicit DiskCommands(MemberTable& table) : table_(table), context_(table.context) {}
 
   Task<Status> replace_disk(uint32_t member, std::string address, ReplaceOptions options);
   // Ends the member's copy, or releases the disk onto which it is being rebuilt. It then has no disk until its former
@@ -18,7 +17,7 @@ class DiskCommands {
   Task<Status> cancel_replacement(uint32_t member, bool needs_confirmation);
   // With `needs_confirmation`, refuses to give up the last redundancy.
   Task<Status> set_offline(uint32_t member, bool needs_confirmation);
-  // Also returns the member to its former disk, if that is offline or at `address`.
+  // Applies to the member's disk at `address`, or without one to all of its disks.
   Task<Status> set_online(uint32_t member, std::string address);
   // Resets the member's media and checksum error counts. Refuses while it has blocks that await their repair.
   Task<Status> clear_errors(uint32_t member);
@@ -27,18 +26,16 @@ class DiskCommands {
   Status check_member_index(uint32_t member) const;
   bool is_working(uint32_t member) const;
   Status check_replacement(uint32_t member, const ReplaceOptions& options) const;
-  Status check_copy_unneeded(uint32_t member, std::string_view option) const;
   void decline_copy(uint32_t member);
   Status check_cancellation(uint32_t member, bool needs_confirmation) const;
-  Task<Status> restore_alternate(AlternateRecord alternate, std::string address);
+  // The slots that set_online() applies to.
+  Task<Result<BitMask>> select_slots(uint32_t member, std::string address);
   Task<Status> commit_change() { return table_.checkpointer.commit_checkpoint(context_.get_io_deadline()); }
   // So that the next status shows the disk at work.
   Task<> wait_for_session(uint32_t slot);
 
   MemberTable& table_;
   Context& context_;
-  MemberCopier& copier_;
-  AlternateDisks& alternates_;
 };
 
 }  // namespace ecvol

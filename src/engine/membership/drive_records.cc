@@ -11,7 +11,8 @@ bool is_in_use(const Checkpoint& checkpoint, const DriveRecord& drive) {
   const auto is_drive = [&](const auto& record) {
     return drive.serial_number.empty() ? record.address == drive.address : record.serial_number == drive.serial_number;
   };
-  return std::ranges::any_of(checkpoint.slots, is_drive) || std::ranges::any_of(checkpoint.spare_drives, is_drive);
+  const auto is_active = [&](const MemberRecord& record) { return record.has_active_role() && is_drive(record); };
+  return std::ranges::any_of(checkpoint.slots, is_active) || std::ranges::any_of(checkpoint.spare_drives, is_drive);
 }
 
 }  // namespace

@@ -86,13 +86,13 @@ void Member::assign_disk(uint64_t sequence, TimePoint now) {
   identity_sequence_ = sequence;
 }
 
-void Member::switch_to_copy(const Member& copy, uint64_t sequence, TimePoint now) {
-  ECVOL_CHECK(copy.is_in_state(ConnectionState::kConnected), get_state_name(copy.connection_state_));
+void Member::switch_to_mirror(const Member& mirror, uint64_t sequence, TimePoint now) {
+  ECVOL_CHECK(mirror.is_in_state(ConnectionState::kConnected), get_state_name(mirror.connection_state_));
   set_connection_state(sync_state_ == SyncState::kInSync ? ConnectionState::kSwitching : ConnectionState::kAssigned);
   forget_disk(now);
   identity_sequence_ = sequence;
-  reason_ = "switching to the copy";
-  drive_identity_ = copy.drive_identity_;
+  reason_ = "switching to its other disk";
+  drive_identity_ = mirror.drive_identity_;
 }
 
 void Member::vacate_slot() {

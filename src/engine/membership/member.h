@@ -10,9 +10,9 @@ namespace ecvol {
 
 // Whether the slot's disk can be used.
 enum class ConnectionState : uint8_t {
-  kVacant,       // The incoming slot while there is no copy.
+  kVacant,       // A mirror's slot without a disk.
   kAssigned,     // The disk must not be used before a checkpoint that names it is committed (R3).
-  kSwitching,    // The same for a finished copy, until its first attempt to connect ends. The member stays in sync.
+  kSwitching,    // The same for a complete mirror, until its first attempt to connect ends. The member stays in sync.
   kConnecting,   // No attempt to connect has ended yet.
   kConnected,    // It has a session.
   kUnreachable,  // Its last session or attempt ended without an answer.
@@ -39,6 +39,9 @@ class Member {
   // Changes when the slot gets another disk or goes offline, which voids attempts to connect.
   uint64_t get_epoch() const { return epoch_; }
   bool can_connect() const;
+  bool is_awaiting_first_attempt() const {
+    return is_in_state(ConnectionState::kAssigned) || is_in_state(ConnectionState::kConnecting);
+  }
   // The checkpoint that kAssigned or kSwitching waits for, or zero.
   uint64_t get_identity_sequence() const { return identity_sequence_; }
   // The checkpoint that records the slot as out of sync.
@@ -54,9 +57,9 @@ class Member {
 
   // Both forget the previous disk. `sequence` is the checkpoint that names the new one.
   void assign_disk(uint64_t sequence, TimePoint now);
-  void switch_to_copy(const Member& copy, uint64_t sequence, TimePoint now);
+  void switch_to_mirror(const Member& mirror, uint64_t sequence, TimePoint now);
   void vacate_slot();
-  // Ends the wait for the checkpoint of assign_disk() or switch_to_copy().
+  // Ends the wait for the checkpoint of assign_disk() or switch_to_mirror().
   void activate_disk();
   void start_session(DriveIdentity identity);
   // `state` is kUnreachable or kFailed.

@@ -32,6 +32,21 @@ Task<DiskProbe> probe_disk(MemberTable& table, std::string address) {
   co_return DiskProbe{address, std::move(superblock), std::move(identity)};
 }
 
+Task<Result<DiskHandle>> open_recorded_disk(MemberTable& table, MemberRecord record) {
+  // The probe checks the disk's lineage, and the address may get another disk afterwards.
+  ECVOL_CO_RETURN_IF_ERROR((co_await probe_disk(table, record.address)).superblock.status());
+  Result<DiskHandle> disk =
+      co_await DiskHandle::open_read_only(table.connector, record.address, table.context.options.absence_timeout);
+  if (!disk.ok()) co_return disk;
+  const Result<Superblock> superblock = co_await disk->read_superblock();
+  if (!superblock.ok()) co_return superblock.status();
+  const std::string serial_number = disk->get_drive_identity().serial_number;
+  const bool is_copy = !record.serial_number.empty() && !serial_number.empty() && serial_number != record.serial_number;
+  if (!is_copy && table.is_current_disk(record, *superblock)) co_return disk;
+  co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is not the recorded disk {}", record.address,
+                       record.disk_uuid.to_string());
+}
+
 Task<Result<ReservedDisk>> reserve_recorded_disk(MemberTable& table, MemberRecord record,
                                                  std::function<bool()> is_cancelled) {
   const auto check_disk = [&](const Result<Superblock>& superblock) -> Status {
@@ -165,7 +180,6 @@ Task<std::vector<DiskProbe>> MemberConnector::probe_addresses(const Search& sear
 Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search& search) {
   std::set<std::string> addresses(known_addresses_.begin(), known_addresses_.end());
   for (const MemberRecord& record : table_.state.slots) addresses.insert(record.address);
-  for (const AlternateRecord& alternate : table_.state.alternates) addresses.insert(alternate.disk.address);
   addresses.insert(table_.state.spare_addresses.begin(), table_.state.spare_addresses.end());
   known_addresses_.assign(addresses.begin(), addresses.end());
   addresses.erase("");
@@ -215,8 +229,12 @@ Task<Status> MemberConnector::connect_slot(SearchPointer search) {
   // Another member has moved here and left its address to this one, which a search would not probe.
   if (probe.address != table_.state.slots[search->slot].address)
     co_return make_error(ErrorCode::kUnavailable, "the member has moved from {}", probe.address);
-  if (!absl::IsUnavailable(probe.superblock.status()))
-    co_return co_await connect_displaced_slot(*search, std::move(probe));
+  if (!absl::IsUnavailable(probe.superblock.status())) {
+    if (table_.state.slots[search->slot].has_active_role())
+      co_return co_await connect_displaced_slot(*search, std::move(probe));
+    // The address of a former disk often holds its replacement, and no disk there is claimed in its stead.
+    probe.superblock = make_error(ErrorCode::kUnavailable, "disk {} is not the former disk", probe.address);
+  }
   search->displacement_time.reset();
   if (get_time() >= search->next_search_time) context_.scope.get_tasks().spawn(search_in_background(search));
   co_return search->found_address.ok() ? probe.superblock.status() : search->found_address.status();
@@ -255,10 +273,11 @@ Task<Status> MemberConnector::connect_displaced_slot(Search& search, DiskProbe p
 Task<Status> MemberConnector::reclaim_disk(const Search& search, bool is_stale) {
   const uint32_t slot = search.slot;
   const MemberRecord record = table_.state.slots[slot];
+  const uint32_t member = table_.state.get_member(slot);
   const auto check_slot = [&]() -> Status {
-    if (is_void(search)) return make_void_attempt_error(slot);
-    if (slot == table_.layout.get_incoming_slot()) {
-      if (!table_.has_required_blocks(table_.state.copied_member, slot, {table_.state.copied_member})) return {};
+    if (is_void(search) || !table_.state.slots[slot].has_active_role()) return make_void_attempt_error(slot);
+    if (slot != member) {
+      if (!table_.has_required_blocks(slot, BitMask::make_single(member))) return {};
       return make_error(ErrorCode::kFailedPrecondition,
                         "disk {} is not the copy, which has blocks that its source lacks", record.address);
     }
@@ -277,8 +296,7 @@ Task<Status> MemberConnector::reclaim_disk(const Search& search, bool is_stale) 
   ECVOL_CO_RETURN_IF_ERROR(check_slot());
   (is_stale ? context_.counters.stale_disks : context_.counters.empty_disks).add();
   context_.emit_event(EventSeverity::kWarning, "member_reset", "member {} at {} came back {} and is rebuilt in full",
-                      slot == table_.layout.get_incoming_slot() ? table_.state.copied_member : slot, record.address,
-                      is_stale ? "as an older copy of itself" : "empty");
+                      member, record.address, is_stale ? "as an older copy of itself" : "empty");
   table_.assign_disk(slot, *disk_uuid, record.address);
   table_.slots[slot].was_claimed_automatically = true;
   co_return Status{};
@@ -328,8 +346,8 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
 
   if (table_.state.slots[slot].address != address) {
     context_.counters.moved_disks.add();
-    context_.emit_event(EventSeverity::kInfo, "member_moved", "member {} moved from {} to {}", slot,
-                        table_.state.slots[slot].address, address);
+    context_.emit_event(EventSeverity::kInfo, "member_moved", "member {} moved from {} to {}",
+                        table_.state.get_member(slot), table_.state.slots[slot].address, address);
     table_.state.move_slot(slot, address);
   }
   table_.slots[slot].absence_timer.update_absence(/*is_absent=*/false, get_time(), sessions_.pause_detector);

@@ -14,6 +14,8 @@ struct DiskProbe {
 };
 // Reads a superblock without a reservation. Every failure to open the disk is kUnavailable.
 Task<DiskProbe> probe_disk(MemberTable& table, std::string address);
+// Opens the disk of `record` for reading. Fails if its address has another disk, or a copy.
+Task<Result<DiskHandle>> open_recorded_disk(MemberTable& table, MemberRecord record);
 // Reserves the disk of `record`, which has no session, and stores the promise of this term on it. Fails without a
 // reservation if `is_cancelled` returns true after the probe.
 Task<Result<ReservedDisk>> reserve_recorded_disk(MemberTable& table, MemberRecord record,

@@ -1,7 +1,5 @@
 #include "engine/membership/member_table.h"
 
-#include "engine/metadata/current_block.h"
-
 namespace ecvol {
 namespace {
 
@@ -27,11 +25,15 @@ MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity&
   state.is_stopped = false;
   for (uint32_t slot = 0; slot < state.slots.size(); ++slot) {
     const MemberRecord& record = state.slots[slot];
+    if (record.role == SlotRole::kVacant) continue;
     Member& member = get_member(slot);
-    const bool is_observed = takeover.observed_members.contains(slot);
+    const bool is_mirror = record.role != SlotRole::kPrimary;
+    // A takeover does not probe the mirrors. The replay's writes wait only for one that was connected until the end.
+    const bool is_observed =
+        is_mirror ? record.confirmed >= state.lineage.committed_id : takeover.observed_members.contains(slot);
     const bool is_switching = std::ranges::count(state.pending_switches, slot, &SwitchRecord::member) != 0;
     const bool is_unused = !is_observed && record.confirmed == CheckpointId{};
-    member.assign_disk(is_switching || is_unused ? kFirstSequence : 0, get_time());
+    member.assign_disk(is_mirror || is_switching || is_unused ? kFirstSequence : 0, get_time());
     member.restore_drive_identity({record.model, record.serial_number, record.drive_slot});
     if (!is_observed) member.presume_unreachable(get_time());
     if (record.is_out_of_sync) member.record_out_of_sync(kFirstSequence);
@@ -126,24 +128,21 @@ bool MemberTable::has_absence_expired(uint32_t slot, Duration timeout) const {
          sessions.has_quorum() && slots[slot].absence_timer.get_absence() >= timeout;
 }
 
-bool MemberTable::is_replaceable(uint32_t member) const {
+bool MemberTable::is_given_up(uint32_t member) const {
   return state.slots[member].is_out_of_sync && check_failure_budget(member).ok() &&
-         has_absence_expired(member, context.options.spare_timeout) && check_retention(member).ok();
+         has_absence_expired(member, context.options.spare_timeout);
 }
 
 // A row without a damage mark has k other blocks, as long as at most p members are lost.
-bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, const std::vector<uint32_t>& kept_slots) const {
-  const auto is_complete = [&](uint32_t kept_slot) {
-    return validity.count_current_rows(kept_slot) == layout.get_row_count();
-  };
-  if (!check_failure_budget(member).ok() && validity.count_current_rows(slot) != 0 &&
-      std::ranges::none_of(kept_slots, is_complete)) {
-    return true;
-  }
+bool MemberTable::has_required_blocks(uint32_t slot, BitMask kept_slots) const {
+  const uint32_t member = state.get_member(slot);
+  bool has_complete_disk = false;
+  for (const uint32_t kept_slot : kept_slots)
+    has_complete_disk |= validity.count_current_rows(kept_slot) == layout.get_row_count();
+  if (!check_failure_budget(member).ok() && validity.count_current_rows(slot) != 0 && !has_complete_disk) return true;
   const auto is_required = [&](uint64_t row) {
-    const auto is_valid = [&](uint32_t kept_slot) { return validity.is_block_valid(kept_slot, row); };
-    return has_current_block(validity, slot, row) &&
-           (std::ranges::none_of(kept_slots, is_valid) || validity.has_mark(member, RowMark::kLost, row));
+    return validity.is_block_current(slot, row) &&
+           (!validity.select_slot(member, row, kept_slots) || validity.has_mark(member, RowMark::kLost, row));
   };
   for (const uint32_t marked_member : layout.get_all_members()) {
     for (const RowMark mark : {RowMark::kRepairable, RowMark::kLost}) {
@@ -161,10 +160,7 @@ bool MemberTable::has_required_blocks(uint32_t member, uint32_t slot, const std:
 }
 
 Status MemberTable::check_retention(uint32_t member) const {
-  if (has_vacant_alternate_slot() || find_redundant_alternate(member, member) != nullptr ||
-      !has_required_blocks(member, member, validity.list_alternate_slots(member))) {
-    return {};
-  }
+  if (has_mirror_slot(member) || !has_required_blocks(member, validity.get_mirror_slots(member))) return {};
   return make_error(
       ErrorCode::kFailedPrecondition,
       "disk {} has blocks that damaged rows need, and the set cannot keep another former disk for member {}; "
@@ -213,7 +209,7 @@ void MemberTable::publish_out_of_sync_members() {
 
 void MemberTable::record_out_of_sync(uint32_t slot) {
   if (state.slots[slot].is_out_of_sync) return;
-  ECVOL_CHECK(slot == layout.get_incoming_slot() || can_record_absence(), slot,
+  ECVOL_CHECK(slot >= layout.get_member_count() || can_record_absence(), slot,
               sessions.out_of_sync_members.load().bits);
   state.slots[slot].is_out_of_sync = true;
   get_member(slot).record_out_of_sync(checkpointer.request_checkpoint(Urgency::kNow));
@@ -224,7 +220,6 @@ void MemberTable::record_in_sync(uint32_t slot) {
   MemberRecord& record = state.slots[slot];
   ECVOL_CHECK(validity.get_cursor(slot) == layout.get_row_count(), slot, validity.get_cursor(slot));
   record.is_out_of_sync = record.is_rebuilding = false;
-  release_former_disk(slot);
   get_member(slot).set_sync_state(SyncState::kInSync);
   publish_out_of_sync_members();
   checkpointer.request_checkpoint(Urgency::kNow);
@@ -233,8 +228,9 @@ void MemberTable::record_in_sync(uint32_t slot) {
 void MemberTable::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address) {
   ECVOL_CHECK(is_changing_ && !state.find_slot(disk_uuid), slot, address);
   end_session(slot, "the disk was replaced");
-  if (slot != layout.get_incoming_slot()) record_previous_disk(slot);
-  if (slot != layout.get_incoming_slot() && !address.empty()) retain_disk(slot, slot, state.slots[slot]);
+  const bool is_primary = slot < layout.get_member_count();
+  if (is_primary) record_previous_disk(slot);
+  if (is_primary && !address.empty()) retain_primary(slot);
   sessions.get_statistics(slot).assign_counts({});
   std::erase(state.spare_addresses, address);
   MemberRecord& record = state.slots[slot];
@@ -242,12 +238,14 @@ void MemberTable::assign_disk(uint32_t slot, Uuid disk_uuid, std::string address
             .address = std::move(address),
             .is_out_of_sync = record.is_out_of_sync,
             .is_rebuilding = true,
-            .has_lost_fragments = slot != layout.get_incoming_slot()};
+            .has_lost_fragments = is_primary,
+            .role = record.role,
+            .mirrored_member = record.mirrored_member};
   validity.reset_slot(slot, 0);
   checkpointer.forget_confirmations(slot);
   slots[slot] = {.member = get_member(slot), .lost_fragment_heads = journals.get_heads()};
   get_member(slot).assign_disk(checkpointer.request_checkpoint(Urgency::kNow), get_time());
-  if (slot == layout.get_incoming_slot() || can_record_absence()) record_out_of_sync(slot);
+  if (!is_primary || can_record_absence()) record_out_of_sync(slot);
   if (!record.address.empty()) context.counters.replacements.add();
   sessions.changed.notify_all();
 }
@@ -268,74 +266,141 @@ void MemberTable::clear_lost_fragments(uint32_t member) {
   std::erase_if(state.previous_disks, [&](const PreviousDiskRecord& entry) { return entry.member == member; });
 }
 
-// The alternate with the fewest rows that the set can do without, if `member` keeps the disk in `outgoing_slot`. No
-// other member loses its only alternate or its waiting replacement.
-const AlternateRecord* MemberTable::find_redundant_alternate(uint32_t member, uint32_t outgoing_slot) const {
-  const AlternateRecord* found = nullptr;
-  for (const AlternateRecord& alternate : state.alternates) {
-    const uint32_t slot = alternate.get_slot(layout);
-    std::vector<uint32_t> kept_slots = validity.list_alternate_slots(alternate.member);
-    std::erase(kept_slots, slot);
-    if (alternate.member != member && (kept_slots.empty() || alternate.is_replacement)) continue;
-    kept_slots.push_back(alternate.member == member ? outgoing_slot : alternate.member);
-    if (has_required_blocks(alternate.member, slot, kept_slots)) continue;
-    if (found == nullptr || validity.count_current_rows(slot) < validity.count_current_rows(found->get_slot(layout)))
-      found = &alternate;
+std::optional<uint32_t> MemberTable::find_vacant_slot() const {
+  const BitMask vacant = BitMask::make_prefix(layout.get_slot_count()) - layout.get_all_members() - list_mirrors();
+  return vacant.is_empty() ? std::nullopt : std::optional(*vacant.begin());
+}
+
+// The former disk with the fewest rows that the set can do without. No other member that is out of sync loses its only
+// mirror.
+std::optional<uint32_t> MemberTable::find_redundant_mirror(uint32_t member) const {
+  std::optional<uint32_t> found;
+  for (const uint32_t slot : state.list_slots(SlotRole::kFormer)) {
+    const uint32_t owner = state.get_member(slot);
+    const BitMask kept_slots = validity.get_slots(owner) - BitMask::make_single(slot);
+    if (owner != member && kept_slots.get_count() == 1 && state.slots[owner].is_out_of_sync) continue;
+    if (has_required_blocks(slot, kept_slots)) continue;
+    if (!found || validity.count_current_rows(slot) < validity.count_current_rows(*found)) found = slot;
   }
   return found;
 }
 
-// The writes that the disk has not settled are repeated after the end of its session, and so become its dirty rows.
-void MemberTable::retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record) {
-  for (AlternateRecord& alternate : state.alternates) alternate.is_replacement &= alternate.member != member;
-  const uint64_t row_count = validity.count_current_rows(slot);
+uint32_t MemberTable::add_mirror(uint32_t member, SlotRole role, MemberRecord record) {
+  if (!find_vacant_slot()) release_mirror(find_redundant_mirror(member).value());
+  const uint32_t slot = find_vacant_slot().value();
+  if (slot == state.slots.size()) state.slots.emplace_back();
+  record.role = role;
+  record.mirrored_member = member;
+  state.slots[slot] = std::move(record);
+  validity.add_mirror(member, slot);
+  return slot;
+}
+
+void MemberTable::start_copy(uint32_t member, Uuid disk_uuid, std::string address) {
+  ECVOL_CHECK(!state.find_copy_target(member), member);
+  state.slots[member].has_abandoned_copy = false;
+  assign_disk(add_mirror(member, SlotRole::kCopyTarget, {}), disk_uuid, std::move(address));
+}
+
+void MemberTable::end_copy(uint32_t slot) {
+  ECVOL_CHECK(state.slots[slot].role == SlotRole::kCopyTarget, slot);
+  const uint32_t member = state.get_member(slot);
+  const bool may_be_needed =
+      sessions.get_lost_members().contains(member) || has_required_blocks(slot, BitMask::make_single(member));
+  if (!may_be_needed || validity.count_current_rows(slot) == 0) return release_mirror(slot);
+  state.slots[slot].role = SlotRole::kFormer;
+  checkpointer.request_checkpoint(Urgency::kNow);
+}
+
+void MemberTable::release_mirror(uint32_t slot) {
+  end_session(slot, "the disk was released");
+  state.vacate_slot(slot);
+  validity.remove_mirror(slot);
+  checkpointer.forget_confirmations(slot);
+  get_member(slot).vacate_slot();
+  checkpointer.request_checkpoint(Urgency::kNow);
+  sessions.changed.notify_all();
+}
+
+// Keeps the primary as a former disk, unless more useful disks fill all slots. The writes that it has not settled are
+// repeated, and so reach it or become its dirty rows.
+void MemberTable::retain_primary(uint32_t member) {
+  const uint64_t row_count = validity.count_current_rows(member);
   if (row_count == 0) return;
-  if (!has_vacant_alternate_slot()) {
-    const AlternateRecord* const redundant = find_redundant_alternate(member, slot);
-    if (redundant == nullptr) return;
+  if (!find_vacant_slot()) {
+    const std::optional<uint32_t> redundant = find_redundant_mirror(member);
+    if (!redundant) return;
     // The disk that has served last is the likelier one to answer again.
-    if (redundant->member == member && 2 * row_count <= validity.count_current_rows(redundant->get_slot(layout)) &&
-        !has_required_blocks(member, slot, validity.list_alternate_slots(member))) {
+    if (state.get_member(*redundant) == member && 2 * row_count <= validity.count_current_rows(*redundant) &&
+        !has_required_blocks(member, validity.get_mirror_slots(member))) {
       return;
     }
-    drop_alternate(redundant->disk.disk_uuid);
   }
-  AlternateRecord added{.member = member, .disk = record};
-  const auto has_same_slot = [&](const AlternateRecord& other) {
-    return other.get_slot(layout) == added.get_slot(layout);
-  };
-  while (std::ranges::any_of(state.alternates, has_same_slot)) ++added.slot_offset;
-  state.alternates.push_back(added);
-  validity.add_tracking_slot(member, added.get_slot(layout));
-  validity.exchange_disks(slot, added.get_slot(layout));
+  MemberRecord record = state.slots[member];
+  record.is_out_of_sync = record.is_rebuilding = true;
+  record.has_lost_fragments = false;
+  const uint32_t slot = add_mirror(member, SlotRole::kFormer, std::move(record));
+  validity.exchange_disks(slot);
+  sessions.get_statistics(slot).assign_counts(sessions.get_statistics(member));
+  slots[slot].absence_timer = {};
+  restart_mirror(slot, checkpointer.request_checkpoint(Urgency::kNow), get_member(member).get_drive_identity(),
+                 get_member(member).is_in_state(ConnectionState::kConnected));
 }
 
-AlternateRecord* MemberTable::find_alternate(const Uuid& disk_uuid) {
-  const auto found = std::ranges::find_if(
-      state.alternates, [&](const AlternateRecord& alternate) { return alternate.disk.disk_uuid == disk_uuid; });
-  return found != state.alternates.end() ? &*found : nullptr;
+void MemberTable::restart_mirror(uint32_t slot, uint64_t sequence, DriveIdentity drive, bool is_reachable) {
+  Member& member = get_member(slot);
+  slots[slot].latency = {};
+  member.assign_disk(sequence, get_time());
+  member.restore_drive_identity(std::move(drive));
+  member.record_out_of_sync(sequence);
+  if (!is_reachable) member.presume_unreachable(get_time());
+  if (state.slots[slot].is_offline) member.set_offline(get_time());
 }
 
-void MemberTable::drop_alternate(Uuid disk_uuid) {
-  const AlternateRecord* const alternate = find_alternate(disk_uuid);
-  validity.remove_tracking_slot(alternate->member, alternate->get_slot(layout));
-  validity.reset_slot(alternate->get_slot(layout), 0);
-  state.alternates.erase(state.alternates.begin() + (alternate - state.alternates.data()));
-}
-
-// A member that was given up while p others were out of sync is rebuilding, and not recorded as out of sync (M3).
-void MemberTable::release_former_disk(uint32_t member) {
-  if (state.slots[member].is_out_of_sync || state.slots[member].is_rebuilding) return;
-  for (const AlternateRecord& alternate : state.list_alternates(member)) {
-    if (!alternate.is_replacement && !has_required_blocks(member, alternate.get_slot(layout), {member}))
-      drop_alternate(alternate.disk.disk_uuid);
+// Neither disk omits a write until a checkpoint has committed its role.
+void MemberTable::exchange_disks(uint32_t slot, SlotRole outgoing_role) {
+  const uint32_t member = state.get_member(slot);
+  // The end of the mirror's session is no symptom of the new primary.
+  SlotStatistics incoming_statistics;
+  incoming_statistics.assign_counts(sessions.get_statistics(slot));
+  for (const uint32_t changed_slot : {member, slot}) {
+    validity.set_omittable(changed_slot, false);
+    end_session(changed_slot, "the member's disks change roles");
+    checkpointer.forget_confirmations(changed_slot);
+    state.slots[changed_slot].cursor = validity.get_cursor(changed_slot);
   }
+  state.exchange_roles(slot, outgoing_role, layout.get_row_count());
+  validity.exchange_disks(slot);
+  sessions.get_statistics(slot).assign_counts(sessions.get_statistics(member));
+  sessions.get_statistics(member).assign_counts(incoming_statistics);
+  std::swap(slots[member].absence_timer, slots[slot].absence_timer);
+  slots[member].latency = {};
+  ECVOL_CHECK(state.slots[member].is_out_of_sync || !state.slots[member].is_rebuilding, member,
+              validity.get_cursor(member));
 }
 
-uint64_t MemberTable::begin_switch(uint32_t member, const MemberRecord& outgoing_disk) {
+uint64_t MemberTable::begin_switch(uint32_t slot, SlotRole outgoing_role, bool has_lost_fragments) {
+  const uint32_t member = state.get_member(slot);
   ECVOL_CHECK(can_switch(), member);
+  const MemberRecord outgoing_disk = state.slots[member];
+  const Member outgoing = get_member(member);
+  const Member incoming = get_member(slot);
+  if (has_lost_fragments) {
+    record_previous_disk(member);
+    state.slots[member].has_lost_fragments = true;
+    slots[member].lost_fragment_heads = journals.get_heads();
+  } else {
+    std::erase_if(state.previous_disks,
+                  [&](const PreviousDiskRecord& entry) { return entry.disk.disk_uuid == outgoing_disk.disk_uuid; });
+  }
+  exchange_disks(slot, outgoing_role);
   state.pending_switches = {{member, outgoing_disk}};
-  return checkpointer.request_switch_checkpoint();
+  const uint64_t sequence = checkpointer.request_switch_checkpoint();
+  get_member(member).switch_to_mirror(incoming, sequence, get_time());
+  if (outgoing_disk.is_out_of_sync) get_member(member).record_out_of_sync(sequence);
+  restart_mirror(slot, sequence, outgoing.get_drive_identity(), outgoing.is_in_state(ConnectionState::kConnected));
+  sessions.changed.notify_all();
+  return sequence;
 }
 
 void MemberTable::end_committed_switch(const Checkpoint& committed) {
@@ -344,73 +409,37 @@ void MemberTable::end_committed_switch(const Checkpoint& committed) {
   switch_end_sequence_ = checkpointer.request_checkpoint(Urgency::kNow);
 }
 
-void MemberTable::swap_disks(AlternateRecord& alternate) {
-  MemberRecord& record = state.slots[alternate.member];
-  std::swap(record, alternate.disk);
-  validity.exchange_disks(alternate.member, alternate.get_slot(layout));
-  record.is_out_of_sync = record.has_lost_fragments = true;
-  record.is_rebuilding = validity.get_cursor(alternate.member) < layout.get_row_count();
-  record.is_offline = false;
-}
-
-uint64_t MemberTable::exchange_with_alternate(Uuid disk_uuid, const std::string& address) {
-  AlternateRecord& alternate = *find_alternate(disk_uuid);
-  const uint32_t member = alternate.member;
-  ECVOL_CHECK(is_changing_ && state.slots[member].is_out_of_sync, member);
-  // The writes that are unsettled now, or start during the switch, wait for the returning disk (M13).
-  validity.set_omittable(member, false);
-  end_session(member, "the member's other disk has returned");
-  record_previous_disk(member);
-  swap_disks(alternate);
-  alternate.is_replacement = state.find_waiting_replacement(member) == nullptr && !is_being_copied(member);
-  state.move_slot(member, address);
-  const uint64_t sequence = begin_switch(member, alternate.disk);
-  if (alternate.disk.address.empty()) drop_alternate(alternate.disk.disk_uuid);
-  adopt_record(member, sequence);
-  get_member(member).record_out_of_sync(sequence);
-  return sequence;
-}
-
 // The new disk has had no session, and each checkpoint that names it also names the outgoing one. A takeover from such
 // a checkpoint therefore needs k disks of the old membership, so that membership may go on alone (M15).
-bool MemberTable::try_revert_switch(const Uuid& new_disk_uuid) {
+bool MemberTable::try_revert_switch(const Uuid& new_disk_uuid, SlotRole incoming_role) {
   if (state.pending_switches.empty()) return false;
-  const uint32_t member = state.pending_switches.front().member;
-  AlternateRecord* const alternate = find_alternate(state.pending_switches.front().outgoing_disk.disk_uuid);
-  if (alternate == nullptr || state.slots[member].disk_uuid != new_disk_uuid ||
-      !get_member(member).is_in_state(ConnectionState::kAssigned)) {
-    return false;
-  }
-  swap_disks(*alternate);
-  alternate->is_replacement = false;
+  const uint32_t index = state.pending_switches.front().member;
+  const std::optional<uint32_t> slot = state.find_slot(state.pending_switches.front().outgoing_disk.disk_uuid);
+  Member& member = get_member(index);
+  if (!slot || state.slots[index].disk_uuid != new_disk_uuid || member.get_identity_sequence() == 0) return false;
+  exchange_disks(*slot, incoming_role);
   state.pending_switches.clear();
   switch_end_sequence_ = checkpointer.request_checkpoint(Urgency::kNow);
-  adopt_record(member, switch_end_sequence_);
-  // A committed checkpoint has recorded this disk as the member, and as out of sync.
-  get_member(member).set_sync_state(SyncState::kOmittable);
-  validity.set_omittable(member, true);
-  get_member(member).activate_disk();
+  const DriveIdentity outgoing_drive = get_member(*slot).get_drive_identity();
+  restart_mirror(*slot, switch_end_sequence_, member.get_drive_identity(), /*is_reachable=*/false);
+  member.assign_disk(switch_end_sequence_, get_time());
+  member.restore_drive_identity(outgoing_drive);
+  // A committed checkpoint has recorded this disk as the primary, with its present sync state.
+  if (member.get_sync_state() == SyncState::kRecording) {
+    member.set_sync_state(SyncState::kOmittable);
+    validity.set_omittable(index, true);
+  }
+  member.activate_disk();
   sessions.changed.notify_all();
   return true;
-}
-
-void MemberTable::adopt_record(uint32_t slot, uint64_t sequence) {
-  const MemberRecord& record = state.slots[slot];
-  sessions.get_statistics(slot).assign_counts(
-      {.media_error_count = record.media_error_count, .checksum_error_count = record.checksum_error_count});
-  checkpointer.forget_confirmations(slot);
-  slots[slot] = {.member = get_member(slot), .lost_fragment_heads = journals.get_heads()};
-  get_member(slot).assign_disk(sequence, get_time());
-  get_member(slot).restore_drive_identity({record.model, record.serial_number, record.drive_slot});
-  sessions.changed.notify_all();
 }
 
 bool MemberTable::activate_disks(uint64_t committed_sequence) {
   bool has_activated = false;
   for (uint32_t slot = 0; slot < state.slots.size(); ++slot) {
     Member& member = get_member(slot);
-    if (member.can_connect() || member.is_in_state(ConnectionState::kOffline) ||
-        member.get_identity_sequence() > committed_sequence) {
+    if (member.can_connect() || member.is_in_state(ConnectionState::kVacant) ||
+        member.is_in_state(ConnectionState::kOffline) || member.get_identity_sequence() > committed_sequence) {
       continue;
     }
     // A member that is neither complete nor recorded as out of sync was given up while p others were recorded.

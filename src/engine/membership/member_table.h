@@ -50,9 +50,8 @@ class MemberTable {
   MemberTable(Context& set_context, Sessions& set_sessions, Validity& set_validity, Checkpointer& set_checkpointer,
               JournalTracker& set_journals, DiskConnector& disk_connector, const TakeoverResult& takeover);
 
-  bool has_slot(uint32_t slot) const { return slot < state.slots.size(); }
-  bool has_copy() const { return has_slot(layout.get_incoming_slot()); }
-  bool is_being_copied(uint32_t member) const { return has_copy() && state.copied_member == member; }
+  BitMask list_mirrors() const { return state.list_slots(SlotRole::kCopyTarget) | state.list_slots(SlotRole::kFormer); }
+  bool has_copy() const { return !state.list_slots(SlotRole::kCopyTarget).is_empty(); }
   bool has_session(uint32_t slot) const { return sessions.get_session_id(slot) != kNoSession; }
   Member& get_member(uint32_t slot) { return slots.at(slot).member; }
   const Member& get_member(uint32_t slot) const { return slots.at(slot).member; }
@@ -76,14 +75,13 @@ class MemberTable {
   // Whether the slot's disk is disconnected, and its absence timer has reached `timeout`.
   bool has_absence_expired(uint32_t slot, Duration timeout) const;
   // Whether another disk may take the member over without the operator.
-  bool is_replaceable(uint32_t member) const;
-  // Whether the disk in `slot` has a block of a damaged row that the member lacks with the disks in `kept_slots` (M13).
-  bool has_required_blocks(uint32_t member, uint32_t slot, const std::vector<uint32_t>& kept_slots) const;
-  // Fails if a new disk for `member` would make the set forget a disk that has such a block.
+  bool is_given_up(uint32_t member) const;
+  // Whether the disk in `slot` has a block of a damaged row that its member lacks with the disks in `kept_slots` (M13).
+  bool has_required_blocks(uint32_t slot, BitMask kept_slots) const;
+  // Fails if a new primary for `member` would make the set forget a disk that has such a block.
   Status check_retention(uint32_t member) const;
-  bool has_vacant_alternate_slot() const {
-    return state.alternates.size() < std::min<size_t>(kMaxAlternateCount, layout.get_member_count());
-  }
+  // Whether `member` can get a further mirror.
+  bool has_mirror_slot(uint32_t member) const { return find_vacant_slot() || find_redundant_mirror(member); }
   // One switch is pending at most, and it ends with the commit of a checkpoint that no longer records it (M15).
   bool can_switch() const { return state.pending_switches.empty() && checkpointer.is_committed(switch_end_sequence_); }
 
@@ -97,28 +95,23 @@ class MemberTable {
   void record_out_of_sync(uint32_t slot);
   void record_in_sync(uint32_t slot);
   // Gives the slot a disk that holds none of its rows, or none if `address` is empty, which also releases its current
-  // one.
+  // one. Otherwise a primary stays as a former disk.
   void assign_disk(uint32_t slot, Uuid disk_uuid, std::string address);
   // The member's current disk is about to leave it, and may hold fragments of untrimmed records (J7).
   void record_previous_disk(uint32_t member);
   void clear_lost_fragments(uint32_t member);
-  // Keeps the disk of `record`, whose marks are in `slot`, as an alternate, unless more useful disks fill all slots.
-  void retain_disk(uint32_t member, uint32_t slot, const MemberRecord& record);
-  void drop_alternate(Uuid disk_uuid);
-  // Drops the former disks of a member that is complete and in sync, unless they have required blocks.
-  void release_former_disk(uint32_t member);
-  // Returns the checkpoint that records the switch from `outgoing_disk`.
-  uint64_t begin_switch(uint32_t member, const MemberRecord& outgoing_disk);
+  // Requires has_mirror_slot().
+  void start_copy(uint32_t member, Uuid disk_uuid, std::string address);
+  // The target stays as a former disk if the member may need it.
+  void end_copy(uint32_t slot);
+  void release_mirror(uint32_t slot);
+  // Ends the sessions of the mirror in `slot` and its primary, and exchanges them. Returns the checkpoint that records
+  // the switch.
+  uint64_t begin_switch(uint32_t slot, SlotRole outgoing_role, bool has_lost_fragments);
   void end_committed_switch(const Checkpoint& committed);
-  // Null if the disk is no alternate.
-  AlternateRecord* find_alternate(const Uuid& disk_uuid);
-  // The alternate is at `address`. Returns the checkpoint that names it as the member.
-  uint64_t exchange_with_alternate(Uuid disk_uuid, const std::string& address);
-  // Gives the member of the pending switch, which exchange_with_alternate() has begun in this term, its outgoing disk
-  // again. Returns false if that disk is no alternate, or if the member has changed since.
-  bool try_revert_switch(const Uuid& new_disk_uuid);
-  // The slot's record and marks are those of a disk that it did not have, and checkpoint `sequence` names that disk.
-  void adopt_record(uint32_t slot, uint64_t sequence);
+  // Gives the member of the pending switch, which has begun in this term, its outgoing disk again. Returns false if
+  // that disk has been released, or if the member has changed since.
+  bool try_revert_switch(const Uuid& new_disk_uuid, SlotRole incoming_role);
   // Lets every assigned disk connect that may. Returns whether there was one.
   bool activate_disks(uint64_t committed_sequence);
   void end_session(uint32_t slot, const std::string& reason);
@@ -145,8 +138,14 @@ class MemberTable {
 
   bool has_higher_promise(const Superblock& superblock) const;
   void publish_out_of_sync_members();
-  void swap_disks(AlternateRecord& alternate);
-  const AlternateRecord* find_redundant_alternate(uint32_t member, uint32_t outgoing_slot) const;
+  std::optional<uint32_t> find_vacant_slot() const;
+  std::optional<uint32_t> find_redundant_mirror(uint32_t member) const;
+  // Returns the slot, in which the new mirror has no rows.
+  uint32_t add_mirror(uint32_t member, SlotRole role, MemberRecord record);
+  void retain_primary(uint32_t member);
+  void exchange_disks(uint32_t slot, SlotRole outgoing_role);
+  // The mirror's slot has got a disk that was a primary until checkpoint `sequence`.
+  void restart_mirror(uint32_t slot, uint64_t sequence, DriveIdentity drive, bool is_reachable);
 
   std::map<Uuid, ExaminedPromise> examined_promises_;  // The last one of each disk.
   uint64_t switch_end_sequence_ = 0;

@@ -20,7 +20,7 @@ Membership::Membership(Context& context, Sessions& sessions, Validity& validity,
       view_handler_(std::move(view_handler)),
       table_(context, sessions, validity, checkpointer, journals, connector, takeover),
       connector_(table_, takeover.addresses),
-      spares_(table_, copier_, takeover.addresses),
+      spares_(table_, takeover.addresses),
       committed_(takeover.newest.checkpoint),
       serving_time_(get_time()),
       view_(make_view()) {}
@@ -28,7 +28,7 @@ Membership::Membership(Context& context, Sessions& sessions, Validity& validity,
 void Membership::start() {
   TaskGroup& tasks = context_.scope.get_tasks();
   table_.activate_disks(committed_sequence_);
-  if (!table_.state.pending_switches.empty()) copier_.start_confirmation(checkpointer_.request_switch_checkpoint());
+  if (!table_.state.pending_switches.empty()) mirrors_.start_confirmation(checkpointer_.request_switch_checkpoint());
   tasks.spawn(checkpointer_.run({
       .build_checkpoint = [this] { return build_checkpoint(); },
       .on_confirmation = [this](uint32_t slot, CheckpointId id) { handle_confirmation(slot, id); },
@@ -53,7 +53,6 @@ void Membership::start_service(std::function<bool()> is_journal_half_full) {
   for (const uint32_t member : get_members_with_lost_fragments())
     table_.slots[member].lost_fragment_heads = table_.journals.get_heads();
   spares_.start();
-  alternates_.start();
   sessions_.changed.notify_all();
 }
 
@@ -80,13 +79,16 @@ Task<> Membership::supervise() {
           quorum_time_ && member.can_connect() && !is_first_attempt && !member.is_in_state(ConnectionState::kConnected);
       table_.slots[slot].absence_timer.update_absence(is_absent, get_time(), sessions_.pause_detector);
     }
-    copier_.update_copy(/*may_switch=*/is_in_service_);
-    sessions_.avoided_members = sessions_.out_of_sync_members.load() | copier_.get_retiring_members();
+    if (is_in_service_) mirrors_.update_mirrors();
+    update_invalidatable_slots();
+    publish_connecting_mirrors();
+    sessions_.avoided_members = sessions_.out_of_sync_members.load() | mirrors_.get_retiring_members();
     connector_.wake_attempts();
     report_outage();
     sessions_.update_switch_wait();
     publish_view();
-    const bool is_steady = get_lost_members().is_empty() && !table_.has_copy();
+    const bool is_steady =
+        get_lost_members().is_empty() && !table_.has_copy() && sessions_.get_members_with_connected_mirror().is_empty();
     co_await sessions_.changed.wait(
         ticket, get_time() + (is_steady ? lag_monitor_.get_check_interval() : context_.options.checkpoint_interval));
   }
@@ -152,23 +154,28 @@ void Membership::update_invalidatable_slots() {
   for (uint32_t slot = 0; slot < table_.state.slots.size(); ++slot) {
     Member& member = table_.get_member(slot);
     if (member.get_sync_state() != SyncState::kOmittable) continue;
-    // A write would invalidate its row on both disks of a member that is between two sessions for a switch (M13).
-    // The source of a complete copy is no alternate.
-    const bool is_complete =
-        slot != layout_.get_incoming_slot() && validity_.count_current_rows(slot) == layout_.get_row_count();
-    if ((validity_.has_tracking_slot(slot) || is_complete) &&
-        (member.is_in_state(ConnectionState::kAssigned) || member.is_in_state(ConnectionState::kConnecting))) {
-      continue;
-    }
+    // A write would invalidate its row on a disk that is only between two sessions for a switch or a takeover (M13).
+    const bool is_mirror = slot >= layout_.get_member_count();
+    const bool may_have_switched = is_mirror || !validity_.get_mirror_slots(slot).is_empty() ||
+                                   validity_.count_current_rows(slot) == layout_.get_row_count();
+    if (may_have_switched && member.is_awaiting_first_attempt()) continue;
     const CheckpointId id{context_.term, member.get_record_sequence()};
     const auto current_member_count = std::ranges::count_if(
         std::span(table_.state.slots).first(layout_.get_member_count()),
         [&](const MemberRecord& record) { return !record.is_out_of_sync && record.confirmed >= id; });
-    if (current_member_count < layout_.data_count && slot != layout_.get_incoming_slot()) continue;
+    if (current_member_count < layout_.data_count && !is_mirror) continue;
     member.set_sync_state(SyncState::kInvalidatable);
     validity_.set_invalidatable(slot);
     sessions_.changed.notify_all();
   }
+}
+
+void Membership::publish_connecting_mirrors() {
+  BitMask slots;
+  for (const uint32_t slot : table_.list_mirrors()) {
+    if (table_.get_member(slot).is_awaiting_first_attempt()) slots.insert(slot);
+  }
+  if (sessions_.connecting_mirrors.exchange(slots) != slots) sessions_.changed.notify_all();
 }
 
 // A slow or silent disk holds the journal tails while it has a session, and writes stall once the journal is full.
@@ -257,9 +264,9 @@ void Membership::handle_commit(const Checkpoint& checkpoint) {
 
 void Membership::report_finished_copies(const Checkpoint& previous) {
   for (const SwitchRecord& entry : previous.pending_switches) {
-    const Uuid& disk_uuid = entry.outgoing_disk.disk_uuid;
-    if (committed_.pending_switches.empty() && !committed_.find_slot(disk_uuid) &&
-        !committed_.find_alternate_disk(disk_uuid) && !entry.outgoing_disk.address.empty()) {
+    const MemberRecord& record = committed_.slots[entry.member];
+    if (committed_.pending_switches.empty() && !record.is_rebuilding && !entry.outgoing_disk.address.empty() &&
+        !committed_.find_copy_target(entry.member)) {
       unreported_copies_.push_back(entry);
     }
   }
@@ -267,6 +274,9 @@ void Membership::report_finished_copies(const Checkpoint& previous) {
     const auto is_source = [&](const PreviousDiskRecord& entry) {
       return entry.disk.disk_uuid == copy.outgoing_disk.disk_uuid;
     };
+    // A source that has become the primary again ends the wait without an event.
+    if (const std::optional<uint32_t> slot = committed_.find_slot(copy.outgoing_disk.disk_uuid))
+      return committed_.slots[*slot].has_active_role();
     if (std::ranges::any_of(committed_.previous_disks, is_source)) return false;
     context_.emit_event(EventSeverity::kInfo, "copy_finished", "member {} is now {}; its previous disk can be removed",
                         copy.member, committed_.slots[copy.member].address);
@@ -293,6 +303,17 @@ void Membership::publish_view() {
 std::shared_ptr<const MembershipView> Membership::get_view() const {
   const std::lock_guard lock(view_mutex_);
   return view_;
+}
+
+// A disk that still has a slot is at that slot's address. It may also have been put back in place of its replacement.
+// No other address is searched, because a copy need not be complete (M9).
+Task<Result<DiskHandle>> Membership::open_previous_disk(PreviousDiskRecord entry) {
+  if (const std::optional<uint32_t> slot = table_.state.find_slot(entry.disk.disk_uuid))
+    entry.disk = table_.state.slots[*slot];
+  Result<DiskHandle> disk = co_await open_recorded_disk(table_, entry.disk);
+  if (disk.ok() || table_.has_session(entry.member)) co_return disk;
+  entry.disk.address = table_.state.slots[entry.member].address;
+  co_return co_await open_recorded_disk(table_, entry.disk);
 }
 
 BitMask Membership::get_undecided_members() const {

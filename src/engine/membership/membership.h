@@ -12,6 +12,7 @@
 #include "engine/membership/disk_commands.h"
 #include "engine/membership/lag_monitor.h"
 #include "engine/membership/member_connector.h"
+#include "engine/membership/mirror_supervisor.h"
 #include "engine/membership/spare_pool.h"
 
 namespace ecvol {
@@ -37,13 +38,9 @@ class Membership {
   std::shared_ptr<const MembershipView> get_view() const;
   DiskCommands& get_commands() { return commands_; }
   SparePool& get_spares() { return spares_; }
-  Task<Result<DiskHandle>> open_alternate(uint32_t member, uint32_t slot) {
-    return alternates_.open_disk(member, slot);
-  }
   const std::vector<PreviousDiskRecord>& get_previous_disks() const { return table_.state.previous_disks; }
-  Task<Result<DiskHandle>> open_previous_disk(const PreviousDiskRecord& entry) {
-    return alternates_.open_previous_disk(entry);
-  }
+  // Opens the disk for reading, which disturbs no reservation.
+  Task<Result<DiskHandle>> open_previous_disk(PreviousDiskRecord entry);
 
   BitMask get_lost_members() const { return sessions_.get_lost_members(); }
   // Members that are neither connected nor known to be unreachable.
@@ -63,6 +60,7 @@ class Membership {
   void update_member(uint32_t member);
   bool is_absence_due(uint32_t member) const;
   void update_invalidatable_slots();
+  void publish_connecting_mirrors();
   void evict_lagging_member();
   Checkpoint build_checkpoint();
   void handle_confirmation(uint32_t slot, CheckpointId id);
@@ -81,15 +79,14 @@ class Membership {
 
   MemberTable table_;
   MemberConnector connector_;
-  MemberCopier copier_{table_};
+  MirrorSupervisor mirrors_{table_};
   SparePool spares_;
   LagMonitor lag_monitor_{context_, sessions_};
-  AlternateDisks alternates_{table_, copier_};
-  DiskCommands commands_{table_, copier_, alternates_};
+  DiskCommands commands_{table_};
 
   std::vector<MemberRecord> built_slots_ = table_.state.slots;  // Of the last build_checkpoint().
   Checkpoint committed_;
-  std::vector<SwitchRecord> unreported_copies_;  // Their sources may hold untrimmed fragments.
+  std::vector<SwitchRecord> unreported_copies_;  // The set may still need their sources.
   uint64_t committed_sequence_ = 0;              // Of this term.
   std::optional<TimePoint> quorum_time_;         // Since when k members are connected.
   TimePoint serving_time_;                       // When the controller was last able to serve.

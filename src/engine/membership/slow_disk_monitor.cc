@@ -41,12 +41,12 @@ Task<> monitor_latencies(MemberTable& table) {
   while (co_await table.context.scope.sleep_for(table.context.options.absence_timeout)) {
     BitMask compared_members;
     std::vector<Duration> means;
-    for (uint32_t member = 0; table.has_slot(member); ++member) {
+    for (uint32_t member = 0; member < table.state.slots.size(); ++member) {
       const LatencySum sum = table.sessions.get_activity(member).take_latencies();
       if (sum.count == 0) continue;
       table.slots[member].latency.mean = sum.total / sum.count;
       // The target of a rebuild has more load than the others.
-      if (table.state.slots[member].is_rebuilding || member == table.layout.get_incoming_slot()) continue;
+      if (table.state.slots[member].is_rebuilding || member >= table.layout.get_member_count()) continue;
       compared_members.insert(member);
       means.push_back(table.slots[member].latency.mean);
     }

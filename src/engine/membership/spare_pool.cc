@@ -84,7 +84,9 @@ Task<bool> SparePool::follow_spare(std::string address) {
   // A member that has moved vacates its address once it is found.
   const auto is_taken = [&](const std::string& candidate) {
     return candidate == address || table_.reserved_spares.contains(candidate) ||
-           std::ranges::count(table_.state.slots, candidate, &MemberRecord::address) != 0;
+           std::ranges::any_of(table_.state.slots, [&](const MemberRecord& record) {
+             return record.has_active_role() && record.address == candidate;
+           });
   };
   std::vector<Task<DiskProbe>> tasks;
   for (const std::string& candidate : candidates) {
@@ -195,15 +197,27 @@ Task<Status> SparePool::remove_spare(std::string address) {
 
 // The target of a copy takes the member over with its progress, whereas a spare would start from zero.
 bool SparePool::needs_spare(uint32_t member) const {
-  return !table_.is_being_copied(member) && table_.is_replaceable(member);
+  return !table_.state.find_copy_target(member) && table_.is_given_up(member) && table_.check_retention(member).ok();
+}
+
+void SparePool::report_refused_spare(uint32_t member) {
+  const bool was_refused = refused_members_.contains(member);
+  refused_members_.erase(member);
+  if (table_.state.spare_addresses.empty() || !table_.is_given_up(member)) return;
+  const Status status = table_.check_retention(member);
+  if (status.ok()) return;
+  refused_members_.insert(member);
+  if (!was_refused)
+    context_.emit_event(EventSeverity::kCritical, "spare_refused", "no spare replaces member {}: {}", member,
+                        get_message(status));
 }
 
 bool SparePool::needs_copy(uint32_t member) const {
   const MemberRecord& record = table_.state.slots[member];
   const MemberTable::SlotEntry& slot = table_.slots[member];
   if (!slot.failure_detector.get_diagnosis(record.disk_uuid) || record.is_copy_declined || table_.has_copy() ||
-      table_.state.find_waiting_replacement(member) != nullptr ||
-      (record.is_out_of_sync && !table_.state.list_alternates(member).empty()) || record.is_rebuilding ||
+      !table_.has_mirror_slot(member) ||
+      (record.is_out_of_sync && !table_.validity.get_mirror_slots(member).is_empty()) || record.is_rebuilding ||
       !table_.has_session(member) || table_.sessions.has_excess_loss()) {
     return false;
   }
@@ -219,6 +233,7 @@ Task<> SparePool::activate_spares() {
     // A spare gets another address when a member is found at its own.
     for (const std::string& address : addresses) watch_spare(address);
     for (const uint32_t member : table_.layout.get_all_members()) {
+      report_refused_spare(member);
       if (!needs_spare(member) && !needs_copy(member)) continue;
       const auto usable = std::ranges::find_if(addresses, is_usable);
       if (usable == addresses.end()) continue;
@@ -255,7 +270,7 @@ Task<Status> SparePool::copy_to_spare(uint32_t member, std::string address) {
   if (!needs_copy(member) || !is_listed(address)) co_return Status{};
   const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {});
   if (!disk_uuid.ok() || !needs_copy(member)) co_return disk_uuid.status();
-  copier_.start_copy(member, *disk_uuid, address);
+  table_.start_copy(member, *disk_uuid, address);
   context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is failing, and is copied to {}", member,
                       address);
   co_return Status{};

@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "engine/membership/member_copier.h"
+#include "engine/membership/member_table.h"
 
 namespace ecvol {
 
@@ -14,8 +14,8 @@ namespace ecvol {
 class SparePool {
  public:
   // A spare that is not at its recorded address is searched for at `addresses`, and at those of the other spares.
-  SparePool(MemberTable& table, MemberCopier& copier, std::vector<std::string> addresses)
-      : table_(table), context_(table.context), copier_(copier), known_addresses_(std::move(addresses)) {}
+  SparePool(MemberTable& table, std::vector<std::string> addresses)
+      : table_(table), context_(table.context), known_addresses_(std::move(addresses)) {}
   void start();
 
   // `force` overwrites a disk that is not blank.
@@ -46,6 +46,7 @@ class SparePool {
   Task<Result<ReservedSpare>> reserve_spare(std::string address);
   Task<Status> check_spare(std::string address);
   bool needs_spare(uint32_t member) const;
+  void report_refused_spare(uint32_t member);
   bool needs_copy(uint32_t member) const;
   Task<> activate_spares();
   Task<Status> activate_spare(uint32_t member, std::string address);
@@ -53,8 +54,8 @@ class SparePool {
 
   MemberTable& table_;
   Context& context_;
-  MemberCopier& copier_;
   const std::vector<std::string> known_addresses_;
+  BitMask refused_members_;              // They are given up, and have been reported as unable to get a spare.
   std::map<std::string, Spare> spares_;  // Has an entry while keep_reserved() runs for the address.
 };
 

@@ -12,7 +12,7 @@ constexpr uint64_t kEstimatedPartOverhead = 4 * kKiB;
 
 DirtyRowEncoder::DirtyRowEncoder(const Layout& layout, const Validity& validity)
     : row_count_(layout.get_row_count()), validity_(validity) {
-  for (uint32_t log_index = 0; log_index < layout.get_tracked_slot_count(); ++log_index) {
+  for (uint32_t log_index = 0; log_index < layout.get_log_index_count(); ++log_index) {
     const RowSet& rows = validity.get_logged_rows(log_index, RowMark::kDirty);
     const std::vector<uint64_t> indexes = rows.list_parts();
     for (const uint64_t index : indexes) parts_.insert({0, static_cast<uint8_t>(log_index), index});

@@ -17,7 +17,7 @@ constexpr std::array kDroppableMarks = {RowMark::kPoisoned,     RowMark::kLost, 
 
 // A log starts with the row sets in which format versions 1 and 2 kept their snapshot. Each is an empty list.
 uint64_t get_header_length(const Layout& layout) {
-  return layout.get_slot_count() * kRowMarks.size();
+  return (layout.get_member_count() + 1) * kRowMarks.size();
 }
 
 }  // namespace
@@ -30,7 +30,7 @@ SnapshotBuilder::SnapshotBuilder(const Layout& layout, const Validity& validity,
       has_checksums_(has_checksums),
       overflow_handler_(std::move(overflow_handler)),
       dirty_rows_(layout, validity) {
-  for (uint32_t log_index = 0; log_index < layout.get_tracked_slot_count(); ++log_index) {
+  for (uint32_t log_index = 0; log_index < layout.get_log_index_count(); ++log_index) {
     for (const RowMark mark : {RowMark::kRepairable, RowMark::kUnproven})
       sets_.push_back({.log_index = log_index, .mark = mark});
     for (const RowMark mark : kDroppableMarks) sets_.push_back({.log_index = log_index, .mark = mark});

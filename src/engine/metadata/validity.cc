@@ -40,11 +40,22 @@ void visit_data_rows(const Layout& layout, uint32_t member, RowRange range, cons
 
 }  // namespace
 
-Validity::Validity(const Layout& layout) : layout_(layout), slots_(layout.get_tracked_slot_count()) {
+Validity::Validity(const Layout& layout) : layout_(layout), slots_(layout.get_log_index_count()) {
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
     for (std::atomic<MarkSet*>& mark_set : slots_[slot].mark_sets)
       mark_set = &mark_sets_.emplace_back(layout.get_row_count(), slot);
   }
+  for (const uint32_t member : layout.get_all_members()) slots_[member].member = member;
+}
+
+absl::InlinedVector<DiskReference, 1> Validity::list_disks(uint32_t member) {
+  // A disk that leaves the primary's slot is listed as a mirror before that slot's generation changes.
+  const uint64_t generation = get_generation(member);
+  if (get_mirror_slots(member).is_empty()) return {{member, generation}};
+  const std::lock_guard lock(mutex_);
+  absl::InlinedVector<DiskReference, 1> disks;
+  for (const uint32_t slot : get_slots(member)) disks.push_back({slot, get_generation(slot)});
+  return disks;
 }
 
 BitMask Validity::get_invalid_members(uint64_t row) const {
@@ -62,6 +73,29 @@ bool Validity::is_block_valid(uint32_t slot, uint64_t row) const {
          std::ranges::none_of(
              kInvalidMarks, [&](RowMark mark) { return has_mark(slot, mark, row); }) &&
          row < get_cursor(slot);
+}
+
+bool Validity::is_block_current(uint32_t slot, uint64_t row) const {
+  return is_block_valid(slot, row) ||
+         (has_mark(slot, RowMark::kUnreadable, row) && !has_mark(slot, RowMark::kDirty, row) && row < get_cursor(slot));
+}
+
+std::optional<uint32_t> Validity::select_slot(uint32_t member, uint64_t row, BitMask slots) const {
+  // A mirror has the same bytes as the contradicted primary.
+  if (has_mark(member, RowMark::kContradicted, row)) return std::nullopt;
+  for (const uint32_t slot : get_slots(member) & slots) {
+    if (is_block_valid(slot, row)) return slot;
+  }
+  return std::nullopt;
+}
+
+BitMask Validity::get_mirrored_members(uint64_t row, BitMask slots) const {
+  BitMask members;
+  for (const uint32_t slot : slots& BitMask{mirror_slots_.load()}) {
+    const uint32_t member = get_member(slot);
+    if (select_slot(member, row, slots) == slot) members.insert(member);
+  }
+  return members;
 }
 
 bool Validity::has_mark(uint32_t slot, RowMark mark, uint64_t row) const {
@@ -156,31 +190,34 @@ void Validity::clear_damage(uint32_t slot, RowRange range) {
   }
 }
 
-bool Validity::try_omit(uint32_t slot, RowRange range) {
-  SlotValidity& state = slots_[slot];
-  if (!state.is_omittable && state.tracking_slots == 0) return false;
-  const std::lock_guard lock(mutex_);
-  track_write(slot, range);
+bool Validity::can_omit(uint32_t slot, RowRange range) const {
+  const SlotValidity& state = slots_[slot];
   if (!state.is_omittable) return false;
-  if ((state.is_connected || !state.is_invalidatable) && range.end <= state.cursor &&
+  if ((connected_slots_.contains(slot) || !state.is_invalidatable) && range.end <= state.cursor &&
       count_marks(slot, RowMark::kDirty, range) == 0) {
     return false;
   }
-  // The overlay keeps the block, so the damaged ones can be repaired first (A12).
-  if (range.get_count() == 1 && slot < layout_.get_member_count() && is_block_valid(slot, range.begin) &&
-      is_last_redundancy(slot, range.begin)) {
-    return false;
-  }
-  mark_dirty(slot, range);
+  // The overlay keeps the block, so the damaged ones can be repaired first (A12). A mirror holds no tail for that.
+  return range.get_count() != 1 || slot >= layout_.get_member_count() || !is_block_valid(slot, range.begin) ||
+         !is_last_redundancy(slot, range.begin);
+}
+
+bool Validity::try_omit(DiskReference disk, RowRange range) {
+  if (!slots_[disk.slot].is_omittable) return false;
+  const std::lock_guard lock(mutex_);
+  if (get_generation(disk.slot) != disk.generation || !can_omit(disk.slot, range)) return false;
+  mark_dirty(disk.slot, range);
   return true;
 }
 
-void Validity::validate_pending_block(uint32_t member, uint64_t row, bool is_row_locked) {
-  if (!has_mark(member, RowMark::kDirty, row)) return;
-  const SlotValidity& state = slots_[member];
+bool Validity::try_omit_on_all_disks(uint32_t member, uint64_t row) {
+  if (!slots_[member].is_omittable) return false;
   const std::lock_guard lock(mutex_);
-  if (state.is_connected ? is_row_locked : !state.is_invalidatable)
-    change_marks(member, RowMark::kDirty, {row, row + 1}, false);
+  for (const uint32_t slot : get_slots(member)) {
+    if (!can_omit(slot, {row, row + 1})) return false;
+  }
+  for (const uint32_t slot : get_slots(member)) mark_dirty(slot, {row, row + 1});
+  return true;
 }
 
 void Validity::replay_omission(uint32_t slot, uint64_t row) {
@@ -188,31 +225,29 @@ void Validity::replay_omission(uint32_t slot, uint64_t row) {
   if (slots_[slot].is_omittable) mark_dirty(slot, {row, row + 1});
 }
 
-void Validity::track_omission(uint32_t member, uint64_t row) {
+void Validity::invalidate_mirrors(uint32_t member, uint64_t row) {
+  if (get_mirror_slots(member).is_empty()) return;
   const std::lock_guard lock(mutex_);
-  track_write(member, {row, row + 1});
+  for (const uint32_t slot : get_mirror_slots(member)) {
+    if (row >= get_cursor(slot) || has_mark(slot, RowMark::kDirty, row)) continue;
+    // A window writes a dirty block at once, which could overlap a home write to a connected disk (A4).
+    const bool may_be_written = connected_slots_.contains(slot) || !slots_[slot].is_omittable;
+    change_marks(slot, may_be_written ? RowMark::kRepairable : RowMark::kDirty, {row, row + 1}, true);
+    change_marks(slot, RowMark::kUnreadable, {row, row + 1}, false);
+  }
 }
 
 void Validity::mark_dirty(uint32_t slot, RowRange range) {
   change_marks(slot, RowMark::kDirty, {range.begin, std::min(range.end, get_cursor(slot))}, true);
 }
 
-void Validity::track_write(uint32_t slot, RowRange range) {
-  for (const uint32_t bit : BitMask{slots_[slot].tracking_slots.load()})
-    mark_dirty(layout_.get_incoming_slot() + bit, range);
-}
-
-// Whether the row has a damaged block, and fewer than k usable ones without that of `member`.
+// Whether the row has a damaged block, and fewer than k usable ones without that of the member's primary.
 bool Validity::is_last_redundancy(uint32_t member, uint64_t row) const {
   const BitMask invalid = get_invalid_members(row);
   bool has_damage = false;
   for (const uint32_t other : invalid) has_damage |= has_mark(other, RowMark::kRepairable, row);
-  if (!has_damage) return false;
-  BitMask unusable = invalid | BitMask::make_single(member);
-  for (const uint32_t other : layout_.get_all_members()) {
-    if (!slots_[other].is_connected) unusable.insert(other);
-  }
-  return unusable.get_count() > layout_.parity_count;
+  return has_damage &&
+         get_readable_members(row, connected_slots_ - BitMask::make_single(member)).get_count() < layout_.data_count;
 }
 
 bool Validity::complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
@@ -282,7 +317,7 @@ std::vector<uint64_t> Validity::list_suspected_rows() {
 void Validity::trust_scrubbed_members() {
   const std::lock_guard lock(mutex_);
   for (const uint32_t member : layout_.get_all_members()) {
-    if (slots_[member].is_scrub_outdated || slots_[member].tracking_slots != 0 ||
+    if (slots_[member].is_scrub_outdated || slots_[member].mirror_slots != 0 ||
         count_marks(member, RowMark::kRepairable) != count_marks(member, RowMark::kUnreadable)) {
       continue;
     }
@@ -293,7 +328,8 @@ void Validity::trust_scrubbed_members() {
 
 void Validity::set_connected(uint32_t slot, bool is_connected) {
   const std::lock_guard lock(mutex_);
-  slots_[slot].is_connected = is_connected;
+  const BitMask single = BitMask::make_single(slot);
+  connected_slots_ = is_connected ? connected_slots_ | single : connected_slots_ - single;
 }
 
 void Validity::set_omittable(uint32_t slot, bool is_omittable) {
@@ -330,52 +366,52 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
 
 // A former disk still supplies blocks, and a row with bad blocks may encode the bytes of a disk that is gone (K5).
 void Validity::end_inherited_distrust(uint32_t slot) {
-  if (slots_[slot].has_clean_disk && slots_[slot].tracking_slots == 0 && count_bad_blocks() == 0)
+  if (slots_[slot].has_clean_disk && slots_[slot].mirror_slots == 0 && count_bad_blocks() == 0)
     distrusted_members_ &= ~BitMask::make_single(slot).bits;
 }
 
-void Validity::exchange_disks(uint32_t first_slot, uint32_t second_slot) {
+void Validity::exchange_disks(uint32_t mirror_slot) {
   const std::lock_guard lock(mutex_);
-  for (const uint32_t slot : {first_slot, second_slot}) {
+  const uint32_t member = get_member(mirror_slot);
+  ECVOL_CHECK(get_mirror_slots(member).contains(mirror_slot), member, mirror_slot);
+  for (const uint32_t slot : {member, mirror_slot}) {
+    ECVOL_CHECK(!connected_slots_.contains(slot), slot);
     ++slots_[slot].generation;
     slots_[slot].is_scrub_outdated = true;
     slots_[slot].has_clean_disk = false;
   }
-  SlotValidity& first = slots_[first_slot];
-  SlotValidity& second = slots_[second_slot];
-  first.cursor = second.cursor.exchange(first.cursor);
+  SlotValidity& primary = slots_[member];
+  SlotValidity& mirror = slots_[mirror_slot];
+  primary.cursor = mirror.cursor.exchange(primary.cursor);
   for (const RowMark mark : kDiskMarks)
-    first.mark_sets[to_index(mark)] = second.mark_sets[to_index(mark)].exchange(first.mark_sets[to_index(mark)]);
-  for (SlotValidity& tracked : slots_) {
-    if (first_slot < layout_.get_incoming_slot() ||
-        !BitMask{tracked.tracking_slots.load()}.contains(get_tracking_bit(first_slot))) {
-      continue;
-    }
-    // try_omit() tests the mask without the lock, so it must not be empty in between.
-    assign_bit(tracked.tracking_slots, get_tracking_bit(second_slot), true);
-    assign_bit(tracked.tracking_slots, get_tracking_bit(first_slot), false);
-  }
-  std::swap(first.suspected_row, second.suspected_row);
-  for (const uint32_t slot : {first_slot, second_slot}) update_summary(slot);
+    primary.mark_sets[to_index(mark)] = mirror.mark_sets[to_index(mark)].exchange(primary.mark_sets[to_index(mark)]);
+  std::swap(primary.suspected_row, mirror.suspected_row);
+  update_summary(member);
 }
 
-void Validity::add_tracking_slot(uint32_t member, uint32_t tracking_slot) {
+void Validity::add_mirror(uint32_t member, uint32_t slot) {
+  reset_slot(slot, 0);
   const std::lock_guard lock(mutex_);
-  assign_bit(slots_[member].tracking_slots, get_tracking_bit(tracking_slot), true);
+  link_mirror(member, slot);
 }
 
-void Validity::remove_tracking_slot(uint32_t member, uint32_t tracking_slot) {
-  const std::lock_guard lock(mutex_);
-  assign_bit(slots_[member].tracking_slots, get_tracking_bit(tracking_slot), false);
-  end_inherited_distrust(member);
+void Validity::link_mirror(uint32_t member, uint32_t slot) {
+  ECVOL_CHECK(slot >= layout_.get_member_count() && !BitMask{mirror_slots_.load()}.contains(slot), member, slot);
+  slots_[slot].member = member;
+  assign_bit(slots_[member].mirror_slots, slot, true);
+  assign_bit(mirror_slots_, slot, true);
 }
 
-std::vector<uint32_t> Validity::list_alternate_slots(uint32_t member) const {
-  std::vector<uint32_t> slots;
-  for (const uint32_t bit : BitMask{slots_[member].tracking_slots.load()}) {
-    if (bit != 0) slots.push_back(layout_.get_incoming_slot() + bit);
+void Validity::remove_mirror(uint32_t slot) {
+  {
+    const std::lock_guard lock(mutex_);
+    ECVOL_CHECK(!connected_slots_.contains(slot), slot);
+    assign_bit(slots_[get_member(slot)].mirror_slots, slot, false);
+    assign_bit(mirror_slots_, slot, false);
+    slots_[slot].is_omittable = slots_[slot].is_invalidatable = false;
+    end_inherited_distrust(get_member(slot));
   }
-  return slots;
+  reset_slot(slot, 0);
 }
 
 void Validity::record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion) {
@@ -423,10 +459,9 @@ std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
     // A later term may lose the checksums, or discard the bad blocks (K5).
     checkpoint.checksums.distrusted_members =
         checkpoint.checksums.geometry.exists() ? get_distrusted_members() : BitMask{};
-    checkpoint.has_bad_blocks = count_damage_marks() != 0;
+    // A takeover without a readable log forgets the rows of every mirror.
+    checkpoint.has_bad_blocks = count_damage_marks(layout_.get_member_count()) != 0;
     for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) checkpoint.slots[slot].cursor = get_cursor(slot);
-    for (AlternateRecord& alternate : checkpoint.alternates)
-      alternate.disk.cursor = get_cursor(alternate.get_slot(layout_));
     checkpoint.log_indexes.clear();
     for (uint32_t slot = 0; slot < slots_.size(); ++slot)
       checkpoint.log_indexes.push_back(get_mark_set(slot, RowMark::kDirty).log_index);
@@ -452,9 +487,9 @@ uint32_t Validity::find_slot(uint32_t log_index, RowMark mark) const {
   return slot;
 }
 
-uint64_t Validity::count_damage_marks() const {
+uint64_t Validity::count_damage_marks(uint32_t slot_count) const {
   uint64_t count = 0;
-  for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {
+  for (uint32_t slot = 0; slot < slot_count; ++slot) {
     for (const RowMark mark : kDamageMarks) count += count_marks(slot, mark);
   }
   return count;
@@ -501,7 +536,7 @@ bool Validity::decode_change(Decoder& decoder) {
 
 bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
   Decoder decoder(log);
-  for (size_t index = 0; index < layout_.get_slot_count() * kRowMarks.size() && !log.empty(); ++index) {
+  for (size_t index = 0; index < (layout_.get_member_count() + 1) * kRowMarks.size() && !log.empty(); ++index) {
     uint32_t bitmap_count = 0;
     for (decoder(bitmap_count); bitmap_count > 0 && decoder.is_ok(); --bitmap_count) {
       uint32_t part_index = 0;
@@ -526,11 +561,8 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
     slots_[slot].cursor = slot < checkpoint.slots.size() ? checkpoint.slots[slot].cursor : 0;
     update_summary(slot);
   }
-  for (const AlternateRecord& alternate : checkpoint.alternates) {
-    const uint32_t slot = alternate.get_slot(layout_);
-    slots_[slot].cursor = alternate.disk.cursor;
-    add_tracking_slot(alternate.member, slot);
-  }
+  for (const uint32_t slot : checkpoint.list_slots(SlotRole::kCopyTarget) | checkpoint.list_slots(SlotRole::kFormer))
+    link_mirror(checkpoint.get_member(slot), slot);
   distrusted_members_ = checkpoint.checksums.distrusted_members.bits;
   for (const uint32_t member : get_distrusted_members() & layout_.get_all_members())
     slots_[member].is_scrub_outdated = true;

@@ -1,6 +1,8 @@
 // Which blocks of which disk may be used (A1), and the log that makes this durable.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <atomic>
 #include <deque>
@@ -56,6 +58,12 @@ struct MarkChange {
   }
 };
 
+// A slot, and the generation that identifies the disk which it held.
+struct DiskReference {
+  uint32_t slot = 0;
+  uint64_t generation = 0;
+};
+
 // Thread-safe, and the const methods take no lock. Changes take effect in memory at once, and become durable with the
 // next checkpoint.
 //
@@ -65,9 +73,26 @@ class Validity {
  public:
   explicit Validity(const Layout& layout);
 
-  // The members whose stored block in `row` must not be read.
+  // A reader takes the sessions first: a slot's member and marks change only while it has no session.
+  uint32_t get_member(uint32_t slot) const { return slots_[slot].member.load(); }
+  BitMask get_mirror_slots(uint32_t member) const { return BitMask{slots_[member].mirror_slots.load()}; }
+  BitMask get_slots(uint32_t member) const { return get_mirror_slots(member) | BitMask::make_single(member); }
+  // The disks that must get a write of `member` which is published now (M13).
+  absl::InlinedVector<DiskReference, 1> list_disks(uint32_t member);
+
+  // The members whose primary's block in `row` must not be read.
   BitMask get_invalid_members(uint64_t row) const;
   bool is_block_valid(uint32_t slot, uint64_t row) const;
+  // Whether the slot's block is valid, or would be if its media error ended.
+  bool is_block_current(uint32_t slot, uint64_t row) const;
+  // The one of `slots` from which to read the member's block: the primary, or else a mirror that has it valid.
+  std::optional<uint32_t> select_slot(uint32_t member, uint64_t row, BitMask slots) const;
+  // The members for which select_slot() returns a mirror.
+  BitMask get_mirrored_members(uint64_t row, BitMask slots) const;
+  // The members for which it returns any slot.
+  BitMask get_readable_members(uint64_t row, BitMask slots) const {
+    return ((slots & layout_.get_all_members()) - get_invalid_members(row)) | get_mirrored_members(row, slots);
+  }
   bool has_mark(uint32_t slot, RowMark mark, uint64_t row) const;
   uint64_t count_marks(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows.get_count(); }
   uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
@@ -76,10 +101,9 @@ class Validity {
   // The first rows of `range` in which the block of `member` is lost or poison.
   std::vector<uint64_t> list_bad_rows(uint32_t member, RowRange range, size_t max_count) const;
   uint64_t get_cursor(uint32_t slot) const { return slots_[slot].cursor.load(); }
-  bool has_tracking_slot(uint32_t member) const { return slots_[member].tracking_slots != 0; }
   // The rows behind the cursor that are not dirty.
   uint64_t count_current_rows(uint32_t slot) const;
-  // Changes when the slot's content is declared unknown, which voids repairs in progress.
+  // Changes when the slot gets another disk or none, which voids repairs in progress.
   uint64_t get_generation(uint32_t slot) const { return slots_[slot].generation.load(); }
 
   // Whether no block of `row` is unproven or contradicted.
@@ -98,26 +122,19 @@ class Validity {
   // Whether writes to `range` may be left out. If so, the rows are invalid afterwards. This needs a committed
   // checkpoint that records the slot as out of sync, and either an invalid row in the range, or a disconnected disk
   // that is invalidatable. A damaged row keeps k usable blocks. Every write to a slot is preceded by this call, also
-  // when it is repeated.
-  bool try_omit(uint32_t slot, RowRange range);
+  // when it is repeated. It fails if the disk has left its slot.
+  bool try_omit(DiskReference disk, RowRange range);
+  // The same for all disks of `member`, or for none.
+  bool try_omit_on_all_disks(uint32_t member, uint64_t row);
   // Whether try_omit() refuses the member's block because of other damage in its row (A12).
   bool is_needed_by_damaged_row(uint32_t member, uint64_t row) {
     const std::lock_guard lock(mutex_);
     return is_block_valid(member, row) && is_last_redundancy(member, row);
   }
-  // Whether the slot is disconnected and invalidatable, so that try_omit() omits writes to its valid rows too.
-  bool omits_all_writes(uint32_t slot) {
-    const std::lock_guard lock(mutex_);
-    return !slots_[slot].is_connected && slots_[slot].is_invalidatable;
-  }
-  // Removes the dirty mark of a member's block whose newest content awaits its home write, so that this write is not
-  // omitted. Does nothing while try_omit() would invalidate the block again. A window may be writing the block to a
-  // connected disk, unless `is_row_locked` (A4).
-  void validate_pending_block(uint32_t member, uint64_t row, bool is_row_locked);
   // Repeats an omission that an intent records, unless the slot has been in sync since.
   void replay_omission(uint32_t slot, uint64_t row);
-  // Makes the row dirty in the member's tracking slot, if it has one.
-  void track_omission(uint32_t member, uint64_t row);
+  // For a change of the member's block that its mirrors do not get.
+  void invalidate_mirrors(uint32_t member, uint64_t row);
   // Makes settled rows valid. `skipped_rows` stay invalid. The cursor moves to `range.end` if it is at `range.begin`.
   bool complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
                                std::span<const uint64_t> skipped_rows);
@@ -133,7 +150,7 @@ class Validity {
   void set_scrub_cursor(uint64_t cursor);
   // The row of each member's latest wrong block, in ascending order and without duplicates.
   std::vector<uint64_t> list_suspected_rows();
-  // Ends the distrust of each member that has no second disk and no unrepaired wrong block, and has returned none below
+  // Ends the distrust of each member that has no mirror and no unrepaired wrong block, and has returned none below
   // the scrub's cursor.
   void trust_scrubbed_members();
   BitMask get_distrusted_members() const { return BitMask{distrusted_members_.load()}; }
@@ -147,13 +164,12 @@ class Validity {
   bool try_finish_sync(uint32_t slot);
   // Starts again from `cursor`, with no marks but those of bad blocks.
   void reset_slot(uint32_t slot, uint64_t cursor);
-  // Swaps the cursors and the invalid rows of two slots without a session. The bad blocks and the distrust stay
-  // with each slot. If `first_slot` was a tracking slot, `second_slot` is one afterwards.
-  void exchange_disks(uint32_t first_slot, uint32_t second_slot);
-  // From now on, each write to `member` makes its rows dirty in `tracking_slot`, whose disk does not get it (M13).
-  void add_tracking_slot(uint32_t member, uint32_t tracking_slot);
-  void remove_tracking_slot(uint32_t member, uint32_t tracking_slot);
-  std::vector<uint32_t> list_alternate_slots(uint32_t member) const;
+  // Swaps the cursors and the invalid rows of a mirror and its primary, which have no session. The bad blocks and
+  // the distrust stay with the member.
+  void exchange_disks(uint32_t mirror_slot);
+  // The vacant `slot` gets each later write of `member`. It has no row yet.
+  void add_mirror(uint32_t member, uint32_t slot);
+  void remove_mirror(uint32_t slot);
 
   // For the state log.
   // Stores the cursors, the log indexes and the distrusted members in `checkpoint`, and returns the encoded changes
@@ -162,8 +178,9 @@ class Validity {
   const RowSet& get_logged_rows(uint32_t log_index, RowMark mark) const;
   const RowSet& get_marked_rows(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows; }
   uint32_t find_slot(uint32_t log_index, RowMark mark) const;
-  // Counts every mark but kDirty.
-  uint64_t count_damage_marks() const;
+  // Counts every mark but kDirty, in the first `slot_count` slots.
+  uint64_t count_damage_marks(uint32_t slot_count) const;
+  uint64_t count_damage_marks() const { return count_damage_marks(layout_.get_slot_count()); }
   // Loads the cursors, and a log that starts with a snapshot. An empty log has no marks.
   [[nodiscard]] bool decode_state(const Checkpoint& checkpoint, Bytes log);
   // Whether the decoded log lacked damage marks, which a scrub then has to find again.
@@ -184,8 +201,8 @@ class Validity {
     std::atomic<uint64_t> generation = 0;
     std::array<std::atomic<MarkSet*>, kRowMarkCount> mark_sets{};
     std::atomic<bool> is_omittable = false;
-    std::atomic<uint64_t> tracking_slots = 0;  // Bit 0 is the incoming slot.
-    bool is_connected = false;
+    std::atomic<uint32_t> member = 0;
+    std::atomic<uint64_t> mirror_slots = 0;  // Of a primary.
     bool is_invalidatable = false;
     // The disk entered this slot empty, so it is no copy, and it has not returned wrong bytes in two rows.
     bool has_clean_disk = false;
@@ -195,15 +212,15 @@ class Validity {
 
   static size_t to_index(RowMark mark) { return static_cast<size_t>(mark); }
   MarkSet& get_mark_set(uint32_t slot, RowMark mark) const { return *slots_[slot].mark_sets[to_index(mark)].load(); }
-  uint32_t get_tracking_bit(uint32_t slot) const { return slot - layout_.get_incoming_slot(); }
   void assign_log_indexes(std::span<const uint8_t> log_indexes);
   [[nodiscard]] bool decode_change(Decoder& decoder);
   // The mutex is held for these.
+  void link_mirror(uint32_t member, uint32_t slot);
   static void record_change(MarkSet& mark_set, RowMark mark, RowRange range, bool is_insertion);
   void change_marks(uint32_t slot, RowMark mark, RowRange range, bool is_insertion);
   void repeat_mark(uint32_t slot, RowMark mark, uint64_t row);
   void mark_dirty(uint32_t slot, RowRange range);
-  void track_write(uint32_t slot, RowRange range);
+  bool can_omit(uint32_t slot, RowRange range) const;
   bool is_last_redundancy(uint32_t member, uint64_t row) const;
   void end_inherited_distrust(uint32_t slot);
   void update_summary(uint32_t slot);
@@ -213,10 +230,12 @@ class Validity {
   std::vector<SlotValidity> slots_;
   std::atomic<uint64_t> partly_invalid_members_ = 0;
   std::atomic<uint64_t> distrusted_members_ = 0;
+  std::atomic<uint64_t> mirror_slots_ = 0;  // Of all members.
   bool has_omitted_marks_ = false;
   bool has_unmarked_placeholders_ = false;
   alignas(64) std::mutex mutex_;  // Serializes the changes.
   uint64_t scrub_cursor_ = 0;
+  BitMask connected_slots_;
 };
 
 }  // namespace ecvol

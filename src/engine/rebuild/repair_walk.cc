@@ -9,8 +9,6 @@ namespace {
 // The control thread must keep renewing the lease, so a search yields after this many extents.
 constexpr uint64_t kMaxSearchedExtentCount = 256;
 constexpr size_t kMaxVerifiedRowCount = 32;  // In one window of verify_queued_rows().
-// Windows hold their fences while they wait for an alternate, so one that hangs takes at most a fifth of their time.
-constexpr int kAlternateRetryFactor = 4;
 
 // The row of the checksum table that has the entries of `row`, if they are not cached and it has too few valid blocks.
 std::optional<uint64_t> find_damaged_table_row(Array& array, uint64_t row) {
@@ -18,7 +16,7 @@ std::optional<uint64_t> find_damaged_table_row(Array& array, uint64_t row) {
   RowChecksums checksums;
   const std::optional<TableBlockId> id = array.checksums.find_checksums(row, layout.get_all_members(), {}, checksums);
   if (!id) return std::nullopt;
-  const BitMask valid = array.sessions.get_connected_members() - array.validity.get_invalid_members(id->location.row);
+  const BitMask valid = array.sessions.get_readable_members(id->location.row);
   return valid.get_count() < layout.data_count ? std::optional(id->location.row) : std::nullopt;
 }
 }  // namespace
@@ -272,23 +270,6 @@ Task<bool> Walker::verify_lost_rows() {
   }
   co_await pipeline.finish_windows();
   co_return false;
-}
-
-Task<std::vector<Block>> Walker::read_alternate_blocks(uint32_t member, uint32_t slot, std::vector<uint64_t> rows) {
-  std::vector<Block> blocks(rows.size());
-  const TimePoint start_time = get_time();
-  TimePoint& retry_time = alternate_retry_times_[slot - context_.layout.get_incoming_slot()];
-  if (start_time < retry_time) co_return blocks;
-  Result<DiskHandle> disk = co_await membership_.open_alternate(member, slot);
-  Status status = disk.status();
-  for (size_t index = 0; index < rows.size() && status.ok() && !context_.scope.is_stopped(); ++index) {
-    const Block block = Block::allocate();
-    status = co_await disk->read_bytes(context_.layout.get_row_offset(rows[index]), {block.data(), kBlockSize});
-    if (status.ok()) blocks[index] = block;
-    if (absl::IsDataLoss(status)) status = {};
-  }
-  if (!status.ok()) retry_time = get_time() + kAlternateRetryFactor * (get_time() - start_time);
-  co_return blocks;
 }
 
 }  // namespace ecvol

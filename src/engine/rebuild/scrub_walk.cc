@@ -29,7 +29,7 @@ Task<std::optional<uint64_t>> Walker::zero_free_rows(uint64_t first_row, ZeroRan
   for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
     if (const std::optional<WindowTarget> target = get_target(slot)) {
       writes.push_back(run_on(worker.get_executor(), worker.zero_range(fence, std::vector(1, *target))));
-    } else if (slot != context_.layout.get_incoming_slot()) {
+    } else if (slot < context_.layout.get_member_count()) {
       co_return std::nullopt;
     }
   }

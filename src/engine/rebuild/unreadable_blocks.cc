@@ -10,13 +10,13 @@ namespace {
 constexpr size_t kMaxExaminedRowCount = 4096;
 constexpr uint64_t kMaxSkippedRowCount = uint64_t{1} << 20;
 
-// The rows whose entries are in the uncached blocks of the damaged `row` that `members` cannot supply. Empty unless
+// The rows whose entries are in the uncached blocks of the damaged `row` that `slots` cannot supply. Empty unless
 // `row` is in a region's current copy.
-std::vector<RowRange> list_rows_with_unreadable_entries(Array& array, uint64_t row, BitMask members) {
+std::vector<RowRange> list_rows_with_unreadable_entries(Array& array, uint64_t row, BitMask slots) {
   const Layout& layout = array.context.layout;
   ChecksumTable& table = array.checksums;
   if (!table.exists()) return {};
-  const BitMask valid = layout.get_positions(row, members - array.validity.get_invalid_members(row));
+  const BitMask valid = layout.get_positions(row, array.validity.get_readable_members(row, slots));
   if (valid.get_count() >= layout.data_count) return {};
   std::vector<RowRange> ranges;
   const uint64_t block_row_count = table.get_geometry().block_row_count;
@@ -29,7 +29,7 @@ std::vector<RowRange> list_rows_with_unreadable_entries(Array& array, uint64_t r
 }
 }  // namespace
 
-BitMask Walker::find_unreadable_positions(uint64_t row, BitMask members, bool needs_spare_block) const {
+BitMask Walker::find_unreadable_positions(uint64_t row, BitMask slots, bool needs_spare_block) const {
   const Layout& layout = context_.layout;
   if (array_.get_extent_state(row / layout.get_extent_row_count()) != ExtentState::kAllocated ||
       (array_.checksums.exists() && array_.checksums.get_geometry().find_table_row(layout, row))) {
@@ -37,7 +37,7 @@ BitMask Walker::find_unreadable_positions(uint64_t row, BitMask members, bool ne
   }
   BitMask published;
   for (const PositionBlock& content : array_.overlay.get_blocks(row)) published.insert(content.position);
-  const BitMask valid = layout.get_positions(row, members - validity_.get_invalid_members(row));
+  const BitMask valid = layout.get_positions(row, validity_.get_readable_members(row, slots));
   const BitMask unknown = array_.undetermined_rows.get_unknown_positions(row);
   const BitMask usable = (valid - unknown) | published;
   if (usable.get_count() >= layout.data_count + (needs_spare_block ? 1 : 0)) return {};
@@ -48,7 +48,7 @@ BitMask Walker::find_unreadable_positions(uint64_t row, BitMask members, bool ne
 
 bool Walker::has_spare_member(RowRange rows, BitMask members) const {
   uint32_t valid_count = 0;
-  for (const uint32_t member : members) {
+  for (const uint32_t member : members& context_.layout.get_all_members()) {
     const bool is_valid =
         validity_.get_cursor(member) >= rows.end && validity_.count_marks(member, RowMark::kDirty, rows) == 0 &&
         std::ranges::all_of(kDefectMarks, [&](RowMark mark) { return validity_.count_marks(member, mark, rows) == 0; });
@@ -59,8 +59,8 @@ bool Walker::has_spare_member(RowRange rows, BitMask members) const {
 
 Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit) const {
   const Layout& layout = context_.layout;
-  const BitMask members =
-      array_.sessions.has_excess_loss() ? layout.get_all_members() : array_.sessions.get_connected_members();
+  const BitMask members = array_.sessions.get_connected_slots() |
+                          (array_.sessions.has_excess_loss() ? layout.get_all_members() : BitMask{});
   const auto visit_row = [&](uint64_t row, bool needs_spare_block) {
     for (const uint32_t position : find_unreadable_positions(row, members, needs_spare_block)) {
       if (!visit({row, position})) return false;
@@ -107,8 +107,8 @@ Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit)
 }
 
 std::vector<BlockLocation> Walker::list_unreadable_blocks(size_t max_count) const {
-  const BitMask connected = array_.sessions.get_connected_members();
-  if (connected == context_.layout.get_all_members() || array_.sessions.has_excess_loss()) return {};
+  const BitMask connected = array_.sessions.get_connected_slots();
+  if (connected.contains_all(context_.layout.get_all_members()) || array_.sessions.has_excess_loss()) return {};
   std::map<uint64_t, bool> needs_spare_block;  // By examined row.
   for (uint64_t next_row = 0; needs_spare_block.size() < kMaxExaminedRowCount;) {
     const std::vector<uint64_t> rows = list_damaged_rows(next_row, kDefectMarks);

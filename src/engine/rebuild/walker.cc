@@ -40,16 +40,9 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<s
   for (size_t slot = 0; slot < progress_.size(); ++slot) waiting_rows_.emplace_back(context_);
 }
 
-AlternateReader Walker::make_alternate_reader() {
-  return [this, &control = Executor::get_current()](uint32_t member, uint32_t slot, std::vector<uint64_t> rows) {
-    return run_on(control, read_alternate_blocks(member, slot, std::move(rows)));
-  };
-}
-
 void Walker::start() {
   TaskGroup& tasks = context_.scope.get_tasks();
   Notifier& changed = array_.sessions.changed;
-  for (const std::unique_ptr<WindowWorker>& worker : workers_) worker->read_alternate = make_alternate_reader();
   for (uint32_t slot = 0; slot < progress_.size(); ++slot) {
     const auto can_start_rebuild = [this, slot] {
       return can_advance_cursor(slot) && !advancing_slots_.contains(slot) && !should_yield_to_rebuild(slot) &&
@@ -98,8 +91,7 @@ bool Walker::can_advance_cursor(uint32_t slot) const {
 std::optional<WindowTarget> Walker::get_target(uint32_t slot) const {
   const SessionId session_id = array_.sessions.get_session_id(slot);
   if (session_id == kNoSession) return std::nullopt;
-  const bool is_incoming = slot == context_.layout.get_incoming_slot();
-  return WindowTarget{slot, is_incoming ? array_.sessions.incoming_copy.load().member : slot, session_id};
+  return WindowTarget{slot, validity_.get_member(slot), session_id};
 }
 
 Task<> Walker::run_passes(Notifier& notifier, std::function<bool()> has_work, std::function<Task<bool>()> run_pass) {
@@ -139,7 +131,7 @@ BitMask Walker::find_rebuild_group(uint32_t slot) const {
   return group;
 }
 
-// A copy joins no group, because it can read the member that it writes.
+// A mirror joins no group, because it can read the member that it writes.
 BitMask Walker::find_other_rebuilds(BitMask group) const {
   BitMask members;
   if (!context_.layout.get_all_members().contains_all(group)) return members;

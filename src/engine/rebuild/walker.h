@@ -32,8 +32,6 @@ class Walker {
   Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<std::unique_ptr<WindowWorker>> workers,
          RowDescriber describe_row, RegionScrub scrub_regions);
   void start();
-  // The result also works before start().
-  AlternateReader make_alternate_reader();
   const RebuildProgress& get_progress(uint32_t slot) const { return progress_[slot]; }
 
   // Calls `visit`, until it returns false, with each data block that reads as an error and has no lost mark: its row
@@ -66,8 +64,8 @@ class Walker {
   void handle_findings(const WindowResult& result);
 
   // unreadable_blocks.cc
-  // The data blocks without a lost mark that `members` cannot supply, or with `needs_spare_block` cannot verify.
-  BitMask find_unreadable_positions(uint64_t row, BitMask members, bool needs_spare_block) const;
+  // The data blocks without a lost mark that `slots` cannot supply, or with `needs_spare_block` cannot verify.
+  BitMask find_unreadable_positions(uint64_t row, BitMask slots, bool needs_spare_block) const;
   // Whether more than k of `members` are valid in all of `rows`.
   bool has_spare_member(RowRange rows, BitMask members) const;
   Task<> count_unreadable_blocks();
@@ -98,7 +96,6 @@ class Walker {
   Task<std::vector<uint64_t>> verify_unfenced_rows(std::vector<uint64_t> rows);
   // Verifies the rows with lost blocks that no repair visits, because a disk has returned with all of their blocks.
   Task<bool> verify_lost_rows();
-  Task<std::vector<Block>> read_alternate_blocks(uint32_t member, uint32_t slot, std::vector<uint64_t> rows);
 
   // discard_walk.cc
   // Ends their wait for unreadable blocks. Returns the number of rows that still wait for a member.
@@ -136,8 +133,7 @@ class Walker {
   BitMask advancing_slots_;
   BitMask write_bound_slots_;             // Their writes took most of the time of their last windows.
   std::deque<WaitingRows> waiting_rows_;  // By slot.
-  std::array<TimePoint, kMaxMemberCount + 1> alternate_retry_times_{};  // The incoming slot, then the alternate ones.
-  bool has_unverified_losses_ = true;  // A session has changed since verify_lost_rows() started.
+  bool has_unverified_losses_ = true;     // A session has changed since verify_lost_rows() started.
   std::atomic<uint64_t> unreadable_block_count_ = 0;
   uint64_t parity_mismatch_count_ = 0;
   uint64_t cancelled_scrub_count_ = 0;

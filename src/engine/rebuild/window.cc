@@ -5,13 +5,12 @@
 namespace ecvol {
 
 Window::Window(Array& array, Channels& channels, RowLocks::Fence* fence, std::span<const uint64_t> rows,
-               const WindowJob& job, const AlternateReader& read_alternate)
+               const WindowJob& job)
     : array_(array),
       layout_(array.context.layout),
       channels_(channels),
       fence_(fence),
       job_(job),
-      read_alternate_(read_alternate),
       reader_(std::make_shared<WindowReader>(array, channels, rows)),
       rows_(rows.size()) {
   for (size_t index = 0; index < rows.size(); ++index) rows_[index].row = rows[index];
@@ -22,7 +21,6 @@ Window::Window(Array& array, Channels& channels, RowLocks::Fence* fence, std::sp
 
 Task<WindowResult> Window::process_rows(BitMask failed_members) {
   co_await read_rows(failed_members);
-  co_await read_other_disks();
   co_await read_stored_candidates();
   if (array_.context.scope.is_stopped()) co_return result_;
   result_.repaired_block_count = reader_->get_media_error_count();
@@ -73,7 +71,7 @@ void Window::apply_verdict(Row& row) {
   mark_invalid(row.row, row.unreadable, RowMark::kUnreadable);
   remove_refuted_marks(row);
   report_corruption(row, row.verdict->corrupt);
-  if (!row.verdict->replaced.is_empty()) result_.restored_rows.push_back(row.row);
+  if (!row.mirrored.is_empty()) result_.restored_rows.push_back(row.row);
   row.decision = decide_row(coding_, row, *row.verdict);
   if (row.decision.outcome == RowOutcome::kComplete) {
     accept_row(row);
@@ -107,9 +105,9 @@ void Window::accept_row(Row& row) {
   const RowVerdict& verdict = row.verdict.value();
   const BitMask parities = layout_.get_parity_positions();
   if (!(row.evidence.suspect & row.evidence.available).is_empty()) result_.restored_rows.push_back(row.row);
-  // A member's alternate may have got the same wrong block from a destage.
-  for (const uint32_t position : verdict.differing - row.evidence.suspect)
-    array_.validity.track_omission(layout_.get_member(row.row, position), row.row);
+  // A member's mirrors may have got the same wrong block from a destage.
+  for (const uint32_t position : verdict.differing - row.evidence.suspect - row.mirrored)
+    array_.validity.invalidate_mirrors(layout_.get_member(row.row, position), row.row);
   if (!row.decision.restored.is_empty()) return;
   if (row.checksums && row.checksums->check == RowCheck::kUnused) {
     // An unused row of the table gets placeholders without lost marks (K5).
@@ -118,7 +116,7 @@ void Window::accept_row(Row& row) {
     const BitMask valid = row.evidence.available - row.evidence.suspect - get_switched_positions(row);
     if (valid.get_count() < layout_.data_count) {
       mark_invalid(row.row, row.unread, RowMark::kRepairable);
-      invalidate_other_disks(row, layout_.get_all_members());
+      invalidate_mirrors(row, layout_.get_all_members());
     }
     result_.repaired_block_count += (verdict.differing - row.evidence.suspect).get_count();
   } else if (parities.get_count() > 1 && (verdict.differing - row.evidence.suspect).contains_all(parities)) {
@@ -128,11 +126,12 @@ void Window::accept_row(Row& row) {
   } else {
     report_corruption(row, verdict.differing);
   }
+  invalidate_mirrors(row, verdict.differing & row.mirrored);
 }
 
 void Window::report_corruption(const Row& row, BitMask positions) {
   for (const uint32_t position : positions) {
-    if (array_.report_corruption(row.row, position, std::nullopt, row.evidence.published.contains(position),
+    if (array_.report_corruption(get_blocks(row), position, std::nullopt, row.evidence.published.contains(position),
                                  row.evidence.blocks[position]))
       ++result_.repaired_block_count;
   }
@@ -145,6 +144,24 @@ void Window::mark_invalid(uint64_t row, BitMask positions, RowMark mark) {
     array_.overlay.try_mark_invalid(row, position, std::nullopt, mark,
                                     /*marks_published=*/position >= layout_.data_count);
     array_.damage_marked.notify_all();
+  }
+}
+
+BitMask Window::get_switched_positions(const Row& row) const {
+  BitMask members;
+  for (const uint32_t member : layout_.get_all_members()) {
+    if (array_.validity.get_generation(member) != generations_[member]) members.insert(member);
+  }
+  return layout_.get_positions(row.row, members);
+}
+
+void Window::invalidate_mirrors(const Row& row, BitMask positions) {
+  for (const uint32_t position : positions)
+    array_.validity.invalidate_mirrors(layout_.get_member(row.row, position), row.row);
+  // No fence delays a switch, so one of those disks may be the primary by now. A later switch takes the marks along.
+  for (const uint32_t position : get_switched_positions(row) & positions) {
+    if (row.row < array_.validity.get_cursor(layout_.get_member(row.row, position)))
+      array_.overlay.try_mark_invalid(row.row, position, std::nullopt, RowMark::kRepairable);
   }
 }
 
@@ -226,9 +243,13 @@ uint8_t* Window::find_target_block(const Row& row, size_t target_index) {
   // The home writer may still be storing a bad block that is in the overlay, so its repair follows later (A4).
   const bool is_bad = array_.validity.has_mark(target.slot, RowMark::kRepairable, row.row) ||
                       (row.verdict && row.verdict->differing.contains(position));
-  if (is_bad && reader_->get_row(&row - rows_.data()).published.contains(position)) return nullptr;
+  if (is_bad && get_blocks(row).published.contains(position)) return nullptr;
   if (!row.is_allocated) return Block::get_zero_block().data();
-  if (!row.verdict || array_.overlay.is_block_held(row.row, position)) return nullptr;
+  // In an outage, a held block may wait for a parity that can be omitted only after this mirror has caught up. The
+  // primary keeps the old block for a replay (W1).
+  const bool may_write_held_block = target.slot != target.member && array_.sessions.has_excess_loss() &&
+                                    array_.sessions.out_of_sync_members.load().contains(target.member);
+  if (!row.verdict || (!may_write_held_block && array_.overlay.is_block_held(row.row, position))) return nullptr;
   const bool needs_stored_bytes = needs_stored_candidate(row, target);
   if (needs_stored_bytes && row.stored_candidate) return row.stored_candidate.data();
   if (row.decision.copyable.contains(position)) return row.evidence.blocks[position];

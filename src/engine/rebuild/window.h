@@ -13,8 +13,8 @@ class Window {
  public:
   // The rows' fence is exclusive. It admits destages while the window waits for a late member (R6). If `fence` is null,
   // the rows that need such a member are left out instead.
-  Window(Array& array, Channels& channels, RowLocks::Fence* fence, std::span<const uint64_t> rows, const WindowJob& job,
-         const AlternateReader& read_alternate);
+  Window(Array& array, Channels& channels, RowLocks::Fence* fence, std::span<const uint64_t> rows,
+         const WindowJob& job);
   // `failed_members` are read although they are no longer responsive, so that their media errors are repaired.
   Task<WindowResult> process_rows(BitMask failed_members);
 
@@ -24,8 +24,8 @@ class Window {
     bool is_allocated = false;
     std::optional<RowVerdict> verdict;  // Nothing while the row needs more blocks.
     RowDecision decision;
-    std::vector<PositionBlock> other_blocks;  // From the members' incoming and alternate disks.
-    Block stored_candidate;                   // The stored bytes of the copied member's contradicted block.
+    BitMask mirrored;        // The available blocks that a mirror has supplied.
+    Block stored_candidate;  // The stored bytes of the copied member's contradicted block.
     bool is_waiting = false;
     bool stays_dirty = false;  // Its wait ends without the operator, so a target that lacks it is not in sync yet.
   };
@@ -38,18 +38,10 @@ class Window {
   BitMask try_verify_row(Row& row, const WindowRow& blocks);
   // Returns the members that some row needs.
   BitMask verify_rows();
-
-  // window_other_disks.cc
-  // Adds the blocks of the members' other disks to the rows that the members cannot complete (M13).
-  Task<> read_other_disks();
-  Task<> read_other_disk(uint32_t member, uint32_t slot);
-  void apply_other_blocks(Row& row);
+  // Turns to another disk of each member whose block has failed its check. Returns whether there is one.
+  bool try_replace_corrupt_blocks(Row& row);
   bool needs_stored_candidate(const Row& row, const WindowTarget& target) const;
   Task<> read_stored_candidates();
-  // The positions whose member has got another disk since the start of the window.
-  BitMask get_switched_positions(const Row& row) const;
-  // For blocks that the other disks may hold from another codeword.
-  void invalidate_other_disks(const Row& row, BitMask positions);
 
   // window_losses.cc
   void handle_unknown_blocks(Row& row);
@@ -71,6 +63,11 @@ class Window {
   void accept_row(Row& row);
   void report_corruption(const Row& row, BitMask positions);
   void mark_invalid(uint64_t row, BitMask positions, RowMark mark);
+  const WindowRow& get_blocks(const Row& row) const { return reader_->get_row(&row - rows_.data()); }
+  // The positions whose member has got another primary since the start of the window.
+  BitMask get_switched_positions(const Row& row) const;
+  // For blocks that the mirrors may hold from another codeword.
+  void invalidate_mirrors(const Row& row, BitMask positions);
   // Whether a row that has never had entries would have no spare block when its unreadable blocks return. With
   // kLostEntry it would then need the operator's consent (A7).
   bool needs_unchecked_blocks(const Row& row) const;
@@ -86,7 +83,6 @@ class Window {
   Channels& channels_;
   RowLocks::Fence* const fence_;
   const WindowJob& job_;
-  const AlternateReader& read_alternate_;
   const std::shared_ptr<WindowReader> reader_;
   std::vector<Row> rows_;
   std::vector<uint64_t> generations_;      // By member, before the first read.

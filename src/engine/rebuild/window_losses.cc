@@ -79,7 +79,7 @@ void Window::handle_table_row(Row& row) {
     row.stays_dirty = true;
     return;
   }
-  invalidate_other_disks(row, layout_.get_all_members());
+  invalidate_mirrors(row, layout_.get_all_members());
   needs_checkpoint_ = true;
   row.decision.outdated = row.verdict.value().differing;
   row.decision.writable = layout_.get_all_members();
@@ -135,11 +135,15 @@ void Window::publish_loss_change(const Row& row) {
 void Window::apply_deferred_marks(const Row& row) {
   const RowDecision& decision = row.decision;
   mark_invalid(row.row, decision.outdated, RowMark::kRepairable);
-  for (const uint32_t position : (row.unread | row.unreadable) & decision.mixed)
+  const BlockStates& primary = get_blocks(row).primary;
+  const BitMask uncompared = row.unread | row.unreadable | (row.mirrored & (primary.valid | primary.suspect));
+  for (const uint32_t position : uncompared& decision.mixed)
     array_.overlay.try_mark_invalid(row.row, position, std::nullopt, RowMark::kRepairable);
-  invalidate_other_disks(row, decision.mixed - row.verdict.value().replaced);
+  const BitMask confirmed = row.mirrored - row.verdict.value().differing - row.verdict.value().corrupt;
+  invalidate_mirrors(row, (decision.mixed - confirmed) | (decision.outdated & row.mirrored));
   if (!decision.restored.is_empty()) restore_blocks(row);
-  for (const uint32_t position : array_.get_marked_positions(row.row, decision.returned, RowMark::kUnreadable))
+  for (const uint32_t position :
+       array_.get_marked_positions(row.row, decision.returned - row.mirrored, RowMark::kUnreadable))
     array_.validity.remove_mark(layout_.get_member(row.row, position), RowMark::kRepairable, row.row);
   add_marks(row, decision.poisoned, RowMark::kPoisoned);
 }

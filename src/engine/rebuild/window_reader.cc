@@ -20,66 +20,115 @@ WindowReader::WindowReader(Array& array, Channels& channels, std::span<const uin
       layout_(array.context.layout),
       channels_(channels),
       rows_(rows.size()),
-      members_(layout_.get_member_count()) {
+      disks_(layout_.get_slot_count()) {
   for (size_t index = 0; index < rows.size(); ++index) rows_[index].row = rows[index];
-  for (const uint32_t member : layout_.get_all_members())
-    members_[member].session_id = array_.sessions.get_session_id(member);
+  for (uint32_t slot = 0; slot < disks_.size(); ++slot) {
+    disks_[slot].session_id = array_.sessions.get_session_id(slot);
+    disks_[slot].member = array_.validity.get_member(slot);
+  }
+}
+
+// The order is a valid primary, a valid mirror, a mirror that has had a media error, and the primary in any state.
+uint32_t WindowReader::select_slot(const WindowRow& row, uint32_t position, BitMask failed_slots) const {
+  const Validity& validity = array_.validity;
+  const uint32_t member = layout_.get_member(row.row, position);
+  const BitMask mirrors = (validity.get_mirror_slots(member) & connected_mirrors_) - failed_slots;
+  const bool can_read_primary = !failed_slots.contains(member) && !row.primary.disconnected.contains(position);
+  if (row.published.contains(position) || (can_read_primary && row.primary.valid.contains(position)) ||
+      validity.has_mark(member, RowMark::kContradicted, row.row)) {
+    return member;
+  }
+  if (const std::optional<uint32_t> slot = validity.select_slot(member, row.row, mirrors)) return *slot;
+  for (const uint32_t slot : mirrors) {
+    if (validity.is_block_current(slot, row.row)) return slot;
+  }
+  return member;
+}
+
+void WindowReader::select_slots(WindowRow& row) const {
+  BitMask positions = row.mirrored;
+  for (const uint32_t slot : connected_mirrors_) positions.insert(layout_.get_position(row.row, disks_[slot].member));
+  for (const uint32_t position : positions) {
+    const uint32_t slot = select_slot(row, position, row.failed_slots);
+    if (slot != row.get_slot(layout_, position) && !row.published.contains(position)) row.present.erase(position);
+    row.set_slot(layout_, position, slot);
+  }
+  row.valid = row.primary.valid | row.mirrored;
+  row.suspect = row.primary.suspect - row.mirrored;
+  row.unreadable = row.primary.unreadable - row.mirrored;
+  row.disconnected = row.primary.disconnected - row.mirrored;
+}
+
+bool WindowReader::try_replace_block(size_t row_index, uint32_t position) {
+  WindowRow& row = rows_[row_index];
+  const BitMask failed_slots = row.failed_slots | BitMask::make_single(row.get_slot(layout_, position));
+  if (select_slot(row, position, failed_slots) == row.get_slot(layout_, position)) return false;
+  if (!row.mirrored.contains(position) && row.primary.valid.contains(position)) {
+    row.primary.valid.erase(position);
+    row.primary.suspect.insert(position);
+  }
+  row.failed_slots = failed_slots;
+  select_slots(row);
+  return true;
 }
 
 void WindowReader::refresh_rows() {
-  BitMask disconnected;
-  for (const uint32_t member : layout_.get_all_members()) {
-    const SessionId session_id = members_[member].session_id;
-    if (session_id == kNoSession || session_id != array_.sessions.get_session_id(member)) disconnected.insert(member);
+  BitMask connected;
+  for (uint32_t slot = 0; slot < disks_.size(); ++slot) {
+    const SessionId session_id = disks_[slot].session_id;
+    if (session_id != kNoSession && session_id == array_.sessions.get_session_id(slot)) connected.insert(slot);
   }
+  connected_mirrors_ = connected - layout_.get_all_members();
   const Validity& validity = array_.validity;
   for (const WindowRow& row : rows_) array_.overlay.prefetch_row(row.row);
   for (WindowRow& row : rows_) {
     // The overlay is read before the validity: a block is settled or marked dirty before it leaves the overlay.
     array_.overlay.refresh_snapshot(row);
     const BitMask invalid_members = validity.get_invalid_members(row.row);
-    row.suspect = {};
+    BlockStates& primary = row.primary;
+    primary.suspect = {};
     for (const uint32_t member : invalid_members) {
       if (validity.has_mark(member, RowMark::kRepairable, row.row) && row.row < validity.get_cursor(member) &&
           !validity.has_mark(member, RowMark::kDirty, row.row) &&
           !validity.has_mark(member, RowMark::kContradicted, row.row)) {
-        row.suspect.insert(layout_.get_position(row.row, member));
+        primary.suspect.insert(layout_.get_position(row.row, member));
       }
     }
-    row.valid =
-        (layout_.get_positions(row.row, layout_.get_all_members() - invalid_members) | row.published) - row.suspect;
-    row.present = row.present & (row.valid | row.suspect);
-    row.unreadable = (row.unreadable & row.suspect) - row.present;
-    row.disconnected = layout_.get_positions(row.row, disconnected);
+    primary.valid =
+        (layout_.get_positions(row.row, layout_.get_all_members() - invalid_members) | row.published) - primary.suspect;
+    row.present = row.present & (primary.valid | primary.suspect | row.mirrored);
+    primary.unreadable = (primary.unreadable & primary.suspect) - (row.present - row.mirrored);
+    primary.disconnected = layout_.get_positions(row.row, layout_.get_all_members() - connected);
+    select_slots(row);
   }
 }
 
 void WindowReader::add_reads(size_t row_index, BitMask positions) {
   WindowRow& row = rows_[row_index];
   for (const uint32_t position : positions - row.pending) {
-    members_[layout_.get_member(row.row, position)].added_reads.push_back(
+    disks_[row.get_slot(layout_, position)].added_reads.push_back(
         {static_cast<uint32_t>(row_index), row.versions[position]});
   }
   row.pending = row.pending | positions;
 }
 
 void WindowReader::submit_reads() {
-  for (const uint32_t member : layout_.get_all_members()) {
-    queue_requests(member, std::exchange(members_[member].added_reads, {}), kMaxRequestRowCount);
-    submit_queued_requests(member);
+  for (uint32_t slot = 0; slot < disks_.size(); ++slot) {
+    queue_requests(slot, std::exchange(disks_[slot].added_reads, {}), kMaxRequestRowCount);
+    submit_queued_requests(slot);
   }
 }
 
-void WindowReader::queue_requests(uint32_t member, std::span<const BlockRead> reads, size_t max_block_count) {
+void WindowReader::queue_requests(uint32_t slot, std::span<const BlockRead> reads, size_t max_block_count) {
   while (!reads.empty()) {
     const std::span<const BlockRead> part = reads.first(std::min(reads.size(), max_block_count));
-    members_[member].queued_requests.emplace_back(part.begin(), part.end());
+    disks_[slot].queued_requests.emplace_back(part.begin(), part.end());
     reads = reads.subspan(part.size());
   }
 }
 
-void WindowReader::submit_queued_requests(uint32_t member) {
-  MemberReads& reads = members_[member];
+void WindowReader::submit_queued_requests(uint32_t slot) {
+  DiskReads& reads = disks_[slot];
   while (!is_cancelled_ && !reads.queued_requests.empty() && reads.outstanding_count < kSplitRequestCount) {
     Request request = std::move(reads.queued_requests.front());
     reads.queued_requests.pop_front();
@@ -92,59 +141,69 @@ void WindowReader::submit_queued_requests(uint32_t member) {
       for (; next_row <= row; ++next_row) {
         io.add_range(layout_.get_row_offset(next_row), kBlockSize);
         io.add_block(Block::allocate());
-        io.counts_media_error &= !array_.validity.has_mark(member, RowMark::kRepairable, next_row);
+        io.counts_media_error &= !array_.validity.has_mark(slot, RowMark::kRepairable, next_row);
       }
       read.buffer_index = io.blocks.size() - 1;
     }
     ++reads.outstanding_count;
-    channels_.submit(member, reads.session_id, std::move(io),
-                     [self = shared_from_this(), member, session_id = reads.session_id, request = std::move(request)](
+    channels_.submit(slot, reads.session_id, std::move(io),
+                     [self = shared_from_this(), slot, session_id = reads.session_id, request = std::move(request)](
                          const Status& status, MemberIo& finished_io) {
-                       self->finish_request(member, session_id, request, status, finished_io);
+                       self->finish_request(slot, session_id, request, status, finished_io);
                      });
   }
 }
 
-void WindowReader::finish_request(uint32_t member, SessionId session_id, const Request& request, const Status& status,
+void WindowReader::finish_request(uint32_t slot, SessionId session_id, const Request& request, const Status& status,
                                   MemberIo& io) {
-  if (absl::IsDataLoss(status)) failing_members_.insert(member);
+  if (absl::IsDataLoss(status)) failing_members_.insert(disks_[slot].member);
   if (absl::IsDataLoss(status) && request.size() > 1) {
-    queue_requests(member, request, divide_rounding_up(request.size(), kSplitRequestCount));
+    queue_requests(slot, request, divide_rounding_up(request.size(), kSplitRequestCount));
   } else {
-    for (const BlockRead& read : request) {
-      WindowRow& row = rows_[read.row_index];
-      const uint32_t position = layout_.get_position(row.row, member);
-      row.pending.erase(position);
-      // The block has changed while the fence admitted destages.
-      if (read.version != row.versions[position] || !row.get_unread_positions().contains(position)) continue;
-      if (status.ok()) {
-        row.present.insert(position);
-        row.blocks[position] = std::move(io.blocks[read.buffer_index]);
-      } else if (absl::IsDataLoss(status)) {
-        // The repair of a block that is being zeroed would overlap that write (A4).
-        const bool is_freeing =
-            array_.get_extent_state(row.row / layout_.get_extent_row_count()) == ExtentState::kFreeing;
-        if (row.valid.contains(position) && !is_freeing) {
-          array_.report_media_error(row.row, member, read.version, session_id);
-          ++media_error_count_;
-        }
-        row.valid.erase(position);
-        row.suspect.insert(position);
-        row.unreadable.insert(position);
-      } else {
-        row.disconnected.insert(position);
-      }
-    }
+    for (const BlockRead& read : request) store_block(slot, session_id, read, status, io);
   }
-  --members_[member].outstanding_count;
-  submit_queued_requests(member);
-  if (members_[member].outstanding_count == 0) answered_.notify_all();
+  --disks_[slot].outstanding_count;
+  submit_queued_requests(slot);
+  if (disks_[slot].outstanding_count == 0) answered_.notify_all();
+}
+
+void WindowReader::store_block(uint32_t slot, SessionId session_id, const BlockRead& read, const Status& status,
+                               MemberIo& io) {
+  WindowRow& row = rows_[read.row_index];
+  const uint32_t position = layout_.get_position(row.row, disks_[slot].member);
+  row.pending.erase(position);
+  // The block has changed while the fence admitted destages.
+  if (read.version != row.versions[position] || !row.get_unread_positions().contains(position) ||
+      row.get_slot(layout_, position) != slot) {
+    return;
+  }
+  if (status.ok()) {
+    row.present.insert(position);
+    row.blocks[position] = std::move(io.blocks[read.buffer_index]);
+    return;
+  }
+  const bool is_primary = !row.mirrored.contains(position);
+  // The repair of a block that is being zeroed would overlap that write (A4).
+  if (absl::IsDataLoss(status) && row.valid.contains(position) &&
+      array_.get_extent_state(row.row / layout_.get_extent_row_count()) != ExtentState::kFreeing) {
+    array_.report_media_error(row.row, slot, read.version, session_id);
+    media_error_count_ += is_primary ? 1 : 0;
+  }
+  if (is_primary && absl::IsDataLoss(status)) {
+    row.primary.valid.erase(position);
+    row.primary.suspect.insert(position);
+    row.primary.unreadable.insert(position);
+  } else if (is_primary) {
+    row.primary.disconnected.insert(position);
+  }
+  row.failed_slots.insert(slot);
+  select_slots(row);
 }
 
 BitMask WindowReader::get_busy_members() const {
   BitMask members;
-  for (const uint32_t member : layout_.get_all_members()) {
-    if (members_[member].outstanding_count != 0) members.insert(member);
+  for (const DiskReads& disk : disks_) {
+    if (disk.outstanding_count != 0) members.insert(disk.member);
   }
   return members;
 }

@@ -68,7 +68,7 @@ Task<> Window::start_round(BitMask failed_members) {
     if (array_.undetermined_rows.contains(row.row)) continue;
     const WindowRow& blocks = reader_->get_row(index);
     const BitMask unread = blocks.get_unread_positions() & blocks.valid;
-    const BitMask preferred = unread & layout_.get_positions(row.row, members);
+    const BitMask preferred = (unread & layout_.get_positions(row.row, members)) - blocks.mirrored;
     reader_->add_reads(index, (preferred | blocks.present).get_count() >= layout_.data_count ? preferred : unread);
   }
   reader_->submit_reads();
@@ -120,6 +120,7 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   for (const uint32_t position : blocks.present) evidence.blocks[position] = blocks.blocks[position].data();
   row.unreadable = blocks.unreadable - blocks.present;
   row.unread = blocks.valid - blocks.present;
+  row.mirrored = blocks.mirrored & blocks.present;
   evidence.doubtful = evidence.suspect - array_.get_marked_positions(row.row, evidence.suspect, RowMark::kUnreadable);
   row.has_readable_blocks = !unread.is_empty();
   row.distrusted = layout_.get_positions(row.row, array_.validity.get_distrusted_members());
@@ -130,6 +131,7 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   row.verdict = prove_row(coding_, row);
   if (row.verdict->known == layout_.get_data_positions()) return {};
   if (unread.is_empty()) {
+    if (try_replace_corrupt_blocks(row)) return try_verify_row(row, blocks);
     // A disconnected member's suspect block may be readable when it returns.
     row.unreadable = blocks.suspect - blocks.present;
     row.superseded = array_.undetermined_rows.get_superseded_positions(row.row);
@@ -138,6 +140,39 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   }
   row.verdict.reset();
   return (unread & blocks.valid).is_empty() ? unread : unread & blocks.valid;
+}
+
+bool Window::try_replace_corrupt_blocks(Row& row) {
+  if (array_.sessions.get_members_with_connected_mirror().is_empty()) return false;
+  // The report needs the slot and the bytes of the block that is dropped.
+  const RowSnapshot source = get_blocks(row);
+  bool has_replaced = false;
+  for (const uint32_t position : row.verdict.value().corrupt) {
+    if (!reader_->try_replace_block(&row - rows_.data(), position)) continue;
+    array_.report_corruption(source, position, std::nullopt, /*is_published=*/false, source.blocks[position].data());
+    has_replaced = true;
+  }
+  if (has_replaced) row.verdict.reset();
+  return has_replaced;
+}
+
+// The parity holds the decoded value of a contradicted block, so a copy keeps both values if it gets the stored one.
+bool Window::needs_stored_candidate(const Row& row, const WindowTarget& target) const {
+  const Validity& validity = array_.validity;
+  return target.slot != target.member &&
+         row.evidence.contradicted.contains(layout_.get_position(row.row, target.member)) &&
+         row.row < validity.get_cursor(target.member) && !validity.has_mark(target.member, RowMark::kDirty, row.row);
+}
+
+Task<> Window::read_stored_candidates() {
+  for (const WindowTarget& target : job_.targets) {
+    for (Row& row : rows_) {
+      const SessionId session_id = array_.sessions.get_session_id(target.member);
+      if (!row.verdict || session_id == kNoSession || !needs_stored_candidate(row, target)) continue;
+      row.stored_candidate =
+          co_await read_slot_block(channels_, target.member, session_id, layout_.get_row_offset(row.row));
+    }
+  }
 }
 
 }  // namespace ecvol

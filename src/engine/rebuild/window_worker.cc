@@ -41,7 +41,7 @@ Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vecto
   }
   if (rows.empty()) co_return co_await streamed->write_targets();
   // A destage would outdate the rows that are decoded already.
-  Window window(array_, channels_, streamed ? nullptr : &fence, rows, job, read_alternate);
+  Window window(array_, channels_, streamed ? nullptr : &fence, rows, job);
   if (!streamed) co_return co_await window.process_rows(failed_members);
 
   std::vector<Task<WindowResult>> parts;

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "engine/array/array.h"
-#include "engine/array/other_disks.h"
 #include "engine/rebuild/discard_progress.h"
 
 namespace ecvol {
@@ -89,8 +88,7 @@ class WindowWorker {
   Task<WindowResult> zero_range(RowLocks::Fence& fence, std::vector<WindowTarget> targets);
 
   const ThreadRole role;
-  AlternateReader read_alternate;  // Set before the first window.
-  size_t window_count = 0;         // Kept by the control thread, which gives the next window to the least busy worker.
+  size_t window_count = 0;  // Kept by the control thread, which gives the next window to the least busy worker.
 
  private:
   Array& array_;

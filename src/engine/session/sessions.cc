@@ -11,6 +11,20 @@ Sessions::Sessions(Context& context, Validity& validity)
   context.scope.watch(session_changed);
 }
 
+BitMask Sessions::get_members_with_connected_mirror() const {
+  BitMask members;
+  for (const uint32_t slot : get_connected_slots() - context_.layout.get_all_members())
+    members.insert(validity_.get_member(slot));
+  return members;
+}
+
+std::vector<SessionId> Sessions::list_session_ids() const {
+  std::vector<SessionId> ids;
+  ids.reserve(slots_.size());
+  for (const SlotSession& slot : slots_) ids.push_back(slot.session_id);
+  return ids;
+}
+
 TimePoint Sessions::get_request_deadline(TimePoint now, Duration queue_duration) const {
   const TimePoint deadline = now + context_.options.io_timeout;
   if (queue_duration == Duration()) return deadline;

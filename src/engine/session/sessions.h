@@ -13,7 +13,6 @@
 #include "engine/session/context.h"
 #include "engine/session/disk_activity.h"
 #include "engine/session/pause_detector.h"
-#include "engine/session/pending_writes.h"
 
 namespace ecvol {
 
@@ -52,13 +51,6 @@ struct SlotStatistics {
   std::atomic<Duration> home_write_duration{};  // From the submission to the answer of those bytes.
 };
 
-// Identifies one copy of a working member onto the incoming slot.
-struct IncomingCopy {
-  uint32_t serial = 0;  // Zero if there is none.
-  uint32_t member = 0;
-  bool operator==(const IncomingCopy&) const = default;
-};
-
 // Thread-safe.
 class Sessions {
  public:
@@ -66,7 +58,16 @@ class Sessions {
 
   SessionId get_session_id(uint32_t slot) const { return slots_[slot].session_id.load(); }
   Session get_session(uint32_t slot) const;
-  BitMask get_connected_members() const { return BitMask{connected_slots_.load()} & context_.layout.get_all_members(); }
+  BitMask get_connected_slots() const { return BitMask{connected_slots_.load()}; }
+  // The members whose primary is connected.
+  BitMask get_connected_members() const { return get_connected_slots() & context_.layout.get_all_members(); }
+  BitMask get_members_with_connected_mirror() const;
+  // The members that have a valid block of `row` on any connected disk.
+  BitMask get_readable_members(uint64_t row) const {
+    return validity_.get_readable_members(row, get_connected_slots());
+  }
+  // By slot. A comparison of two lists tells whether a disk has connected or disconnected.
+  std::vector<SessionId> list_session_ids() const;
   bool has_quorum() const { return get_connected_members().get_count() >= context_.layout.data_count; }
   // Members that are disconnected or out of sync.
   BitMask get_lost_members() const {
@@ -119,7 +120,7 @@ class Sessions {
   // The control thread reports whether the set is in service with more than p members lost.
   void set_outage(bool is_outage);
   void record_quorum_loss() { quorum_loss_time_ = get_time(); }
-  // The controller is about to end the member's session, in order to switch to its copy.
+  // The controller is about to end the member's session, in order to switch to its mirror.
   void record_switch(uint32_t member);
   // A disk of the member has failed an attempt, so its switch, if it has one, may not end by itself.
   void record_switch_failure(uint32_t member);
@@ -153,8 +154,6 @@ class Sessions {
   void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
   std::string get_end_reason(uint32_t slot) const;
   DiskActivity& get_activity(uint32_t slot) { return slots_[slot].activity; }
-  // The home writes of a member, with those to the target of its copy.
-  PendingWrites& get_pending_writes(uint32_t member) { return slots_[member].pending_writes; }
   SlotStatistics& get_statistics(uint32_t slot) { return slots_[slot].statistics; }
   const SlotStatistics& get_statistics(uint32_t slot) const { return slots_[slot].statistics; }
 
@@ -172,7 +171,8 @@ class Sessions {
   std::atomic<uint32_t> tail_holding_member_count = 0;
   // Slots whose last session was on a local drive.
   std::atomic<BitMask> local_slots;
-  std::atomic<IncomingCopy> incoming_copy;
+  // Mirrors whose first attempt to connect has not ended.
+  std::atomic<BitMask> connecting_mirrors;
   // Gets its heartbeats from Channels::run().
   PauseDetector pause_detector;
 
@@ -184,7 +184,6 @@ class Sessions {
     std::string end_reason;
     alignas(64) SlotStatistics statistics;
     DiskActivity activity;
-    PendingWrites pending_writes;
   };
 
   TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }

@@ -14,9 +14,9 @@ constexpr int kReadCountPerLease = 5;
 
 bool is_listed(const Checkpoint& checkpoint, const Superblock& superblock) {
   const std::optional<uint32_t> slot = checkpoint.find_slot(superblock.disk_uuid);
-  const std::optional<AlternateRecord> alternate = checkpoint.find_alternate_disk(superblock.disk_uuid);
-  if (slot) return checkpoint.slots[*slot].confirmed <= superblock.checkpoint.id;
-  return alternate && alternate->disk.confirmed <= superblock.checkpoint.id;
+  const MemberRecord* const record =
+      slot ? &checkpoint.slots[*slot] : checkpoint.find_former_disk(superblock.disk_uuid);
+  return record != nullptr && record->confirmed <= superblock.checkpoint.id;
 }
 
 // Whether the disk at `peer_address` shows a running controller that still counts on `superblock`'s disk. It does not
@@ -66,7 +66,7 @@ Task<Status> check_disk_unused(DiskConnector& connector, DiskHandle& disk, Durat
   // A disk that was absent when its set started again still shows the clean stop, so the peers are read in any case.
   std::vector<Task<bool>> peer_checks;
   for (const MemberRecord& record : checkpoint.slots) {
-    if (record.disk_uuid == superblock->disk_uuid) continue;
+    if (record.disk_uuid == superblock->disk_uuid || !record.has_active_role()) continue;
     peer_checks.push_back(
         is_listed_by_running_peer(connector, record.address, *superblock, std::min(lease_duration, kMaxWatchDuration)));
   }

@@ -5,7 +5,7 @@
 
 namespace ecvol {
 
-// Fails with kFailedPrecondition if `disk` is a member, an alternate or a spare of a set whose controller runs, even a
+// Fails with kFailedPrecondition if `disk` is a member, a mirror or a spare of a set whose controller runs, even a
 // member that is absent or offline there (M6). It watches the superblock for one lease, or for `default_lease_duration`
 // if the disk states none, and reads the other disks that the superblock names. A blank disk passes at once.
 Task<Status> check_disk_unused(DiskConnector& connector, DiskHandle& disk, Duration default_lease_duration);

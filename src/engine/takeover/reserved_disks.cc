@@ -152,12 +152,12 @@ Task<Result<ReservedDisks::LoadedCheckpoint>> ReservedDisks::load_checkpoint(Los
     co_return make_error(ErrorCode::kDataLoss, "no reachable member has a readable copy of the bad-block list: {}",
                          get_message(error));
   }
-  if (!checkpoint.alternates.empty() || std::ranges::any_of(checkpoint.slots, &MemberRecord::is_out_of_sync)) {
+  if (std::ranges::any_of(checkpoint.slots, &MemberRecord::is_out_of_sync)) {
     ECVOL_CO_RETURN_IF_ERROR(
         check_consent("has no readable state log on the reachable members",
                       "forgets the former disks, and rebuilds every member that is out of sync from its first row"));
   }
-  superblock.checkpoint.alternates.clear();
+  for (const uint32_t slot : checkpoint.list_slots(SlotRole::kFormer)) superblock.checkpoint.vacate_slot(slot);
   for (MemberRecord& record : superblock.checkpoint.slots) {
     if (record.is_out_of_sync) record.cursor = 0;
   }

@@ -173,6 +173,7 @@ Standby::DiskScan Standby::scan_disks(const std::string& set_uuid) {
 // hold the originals.
 bool Standby::is_at_recorded_address(const Superblock& newest) {
   return std::ranges::any_of(newest.checkpoint.slots, [&](const MemberRecord& record) {
+    if (!record.has_active_role()) return false;
     const std::optional<Superblock>& superblock = observer_.observe_address(record.address).superblock;
     return trusted_addresses_.contains(record.address) && superblock && superblock->set_uuid == newest.set_uuid &&
            !superblock->checkpoint.lineage.has_diverged_from(newest.checkpoint.lineage);
@@ -191,6 +192,7 @@ bool Standby::extend_trust(const DiskScan& scan) {
       const auto is_alias_of_record = [&](const FoundDisk& disk) {
         return is_alias(observer_.observe_address(disk.address), observer_.observe_address(record.address));
       };
+      if (!record.has_active_role()) continue;
       if (!record.address.empty() && (is_original || std::ranges::any_of(scan.disks, is_alias_of_record)))
         trusted_addresses_.insert(record.address);
     }
@@ -199,7 +201,8 @@ bool Standby::extend_trust(const DiskScan& scan) {
     if (is_original && !scan.assembly.has_quorum() && observer_.has_probed_all()) {
       const Checkpoint& checkpoint = newest->checkpoint;
       trusted_addresses_.insert(checkpoint.spare_addresses.begin(), checkpoint.spare_addresses.end());
-      for (const AlternateRecord& alternate : checkpoint.alternates) trusted_addresses_.insert(alternate.disk.address);
+      for (const uint32_t slot : checkpoint.list_slots(SlotRole::kFormer))
+        trusted_addresses_.insert(checkpoint.slots[slot].address);
       for (const SwitchRecord& entry : checkpoint.pending_switches)
         trusted_addresses_.insert(entry.outgoing_disk.address);
     }
@@ -490,6 +493,7 @@ void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
     has_recorded_drive |= disk.is_drive_of(checkpoint.slots[member]);
   }
   for (MemberRecord& record : checkpoint.slots) {
+    if (!record.has_active_role()) continue;
     if (has_moved && !has_recorded_drive) checkpoint.lineage.add_former_location(record.address, term);
     if (assembly.is_on_other_drives)
       checkpoint.lineage.add_former_location(std::exchange(record.serial_number, ""), term);
@@ -501,9 +505,6 @@ void Standby::record_locations(Checkpoint& checkpoint, const Assembly& assembly,
   const auto is_untrusted = [&](const std::string& address) { return !trusted_addresses_.contains(address); };
   for (MemberRecord& record : checkpoint.slots) {
     if (is_untrusted(record.address)) record.address.clear();
-  }
-  for (AlternateRecord& alternate : checkpoint.alternates) {
-    if (is_untrusted(alternate.disk.address)) alternate.disk.address.clear();
   }
   for (SwitchRecord& entry : checkpoint.pending_switches) {
     if (is_untrusted(entry.outgoing_disk.address)) entry.outgoing_disk.address.clear();

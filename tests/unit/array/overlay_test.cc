@@ -38,25 +38,6 @@ TEST_F(OverlayTest, DoesNotMarkABlockThatIsAboutToBeOverwritten) {
   EXPECT_FALSE(has_bad_mark());
 }
 
-TEST_F(OverlayTest, PendingParityStaysDirtyOnceALaterBatchHasOmittedIt) {
-  const uint32_t member = layout.get_member(kRow, kCollidingPosition);
-  validity.reset_slot(member, layout.get_row_count());
-  validity.set_omittable(member, true);
-  validity.add_mark(member, RowMark::kDirty, kRow);
-  publish_block(kCollidingPosition, 1);
-  ASSERT_TRUE(overlay.try_omit_parity(kRow, member));
-  overlay.validate_pending_block(kRow, member, 1, /*is_row_locked=*/true);
-  EXPECT_FALSE(validity.is_block_valid(member, kRow));
-  publish_block(kCollidingPosition, 2);
-  overlay.validate_pending_block(kRow, member, 1, /*is_row_locked=*/true);
-  EXPECT_FALSE(validity.is_block_valid(member, kRow));
-  validity.set_connected(member, true);
-  overlay.validate_pending_block(kRow, member, 2, /*is_row_locked=*/false);
-  EXPECT_FALSE(validity.is_block_valid(member, kRow));
-  overlay.validate_pending_block(kRow, member, 2, /*is_row_locked=*/true);
-  EXPECT_TRUE(validity.is_block_valid(member, kRow));
-}
-
 TEST_F(OverlayTest, RemovingABatchKeepsTheBlocksOfALaterOne) {
   const RowUpdate first{kRow, {{0, Block::allocate()}, {kCollidingPosition, Block::allocate()}}};
   overlay.publish_row(first, 1);

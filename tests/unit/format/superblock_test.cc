@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <functional>
+#include <ranges>
 
 #include "unit/format/example_set.h"
 
@@ -31,6 +32,13 @@ TEST_F(SuperblockTest, EncodesTheDocumentedSlot) {
   EXPECT_THAT(encode_superblock(superblock).get_bytes(), testing::ElementsAreArray(expected.data(), kBlockSize));
 }
 
+void set_mirror_roles(Checkpoint& checkpoint, const Layout& layout) {
+  for (MemberRecord& record : checkpoint.slots | std::views::drop(layout.get_member_count())) {
+    record.role = SlotRole::kCopyTarget;
+    record.mirrored_member = layout.get_member_count() - 1;
+  }
+}
+
 TEST_F(SuperblockTest, FitsItsSlotWithEveryFieldAtItsMaximum) {
   constexpr uint64_t kMax = UINT64_MAX;
   const Layout layout = make_layout(28, 4, 30'720'000'000'000);
@@ -44,20 +52,17 @@ TEST_F(SuperblockTest, FitsItsSlotWithEveryFieldAtItsMaximum) {
       .slots =
           std::vector(layout.get_slot_count(),
                       MemberRecord{{kMax, kMax}, address, {kMax, kMax}, cursor, true, true, true, true, kMax, kMax}),
-      .copied_member = 31,
       .journals = std::vector(2 * kMaxLaneCount, JournalState{kMax, kMax, kMax, kMax, kMax, kMax}),
       .state_log_length = layout.get_state_log_size(),
       .state_log_crc = UINT32_MAX,
       .scrub = {true, true, cursor, kMax, kMax, kMax, kMax},
       .spare_addresses = std::vector(kMaxSpareCount, address)};
   Checkpoint& checkpoint = superblock.checkpoint;
-  for (uint32_t slot = layout.get_tracked_slot_count(); slot-- > 0;) checkpoint.log_indexes.push_back(slot);
-  for (uint32_t member = 0; member < kMaxAlternateCount; ++member) {
-    checkpoint.alternates.push_back({member, true, checkpoint.slots[0]});
-    checkpoint.alternates.back().disk.address.clear();
-  }
-  const Superblock without_optional_fields = superblock;
-  for (AlternateRecord& alternate : checkpoint.alternates) alternate.disk.address = address;
+  for (uint32_t slot = layout.get_log_index_count(); slot-- > 0;) checkpoint.log_indexes.push_back(slot);
+  set_mirror_roles(checkpoint, layout);
+  Superblock without_optional_fields = superblock;
+  for (MemberRecord& record : without_optional_fields.checkpoint.slots | std::views::drop(layout.get_member_count()))
+    record.address.clear();
   superblock.checkpoint.slots[0].model.resize(kSuperblockSlotSize, 'm');
   const AlignedBuffer slot = encode_superblock(superblock);
   EXPECT_LE(slot.size(), kSuperblockSlotSize);
@@ -106,10 +111,10 @@ Superblock make_largest_superblock(size_t address_length, size_t table_run_count
       .spare_addresses = std::vector(kMaxSpareCount, address),
       .former_drives = std::vector(8, drive),
       .spare_drives = std::vector(kMaxSpareCount, drive),
-      .alternates = std::vector(kMaxAlternateCount, AlternateRecord{.disk = record}),
-      .log_indexes = std::vector<uint8_t>(layout.get_tracked_slot_count()),
+      .log_indexes = std::vector<uint8_t>(layout.get_log_index_count()),
       .hash_secret = std::vector<uint8_t>(kHashSecretSize),
       .pending_switches = {{0, record}}};
+  set_mirror_roles(checkpoint, layout);
   checkpoint.lineage.committed_id = id;
   checkpoint.lineage.terms.assign(Lineage::kMaxEntryCount, {kTerm, UINT32_MAX, id.sequence});
   checkpoint.lineage.former_locations.assign(Lineage::kMaxEntryCount, {kTerm, UINT32_MAX});
@@ -146,7 +151,7 @@ TEST_F(SuperblockTest, LongAddressesCostTheDescriptionsBeforeAnyOtherField) {
   EXPECT_EQ(stored.checkpoint.slots[0].model, "");
   EXPECT_EQ(stored.checkpoint.slots[0].serial_number, superblock.checkpoint.slots[0].serial_number);
   EXPECT_EQ(encode_value(stored.checkpoint.lineage), encode_value(superblock.checkpoint.lineage));
-  EXPECT_NE(stored.checkpoint.alternates[0].disk.address, "");
+  EXPECT_NE(stored.checkpoint.slots.back().address, "");
   EXPECT_NE(stored.checkpoint.pending_switches[0].outgoing_disk.address, "");
   EXPECT_EQ(stored.device_path, superblock.device_path);
 }
@@ -195,7 +200,12 @@ TEST_F(SuperblockTest, RefusesFieldsOutOfRange) {
       [](Layout&, Checkpoint& checkpoint) { ++checkpoint.slots[0].cursor; },
       [](Layout&, Checkpoint& checkpoint) { checkpoint.slots[0].address.resize(kMaxAddressLength + 1); },
       [](Layout&, Checkpoint& checkpoint) { checkpoint.spare_addresses.resize(kMaxSpareCount + 1); },
-      [](Layout&, Checkpoint& checkpoint) { checkpoint.copied_member = 12; },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.slots.emplace_back(); },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.slots[0].role = SlotRole::kVacant; },
+      [](Layout&, Checkpoint& checkpoint) { checkpoint.slots.push_back({.role = SlotRole::kFormer}); },
+      [](Layout&, Checkpoint& checkpoint) {
+        checkpoint.slots.push_back({.is_out_of_sync = true, .role = SlotRole::kFormer, .mirrored_member = 12});
+      },
       [](Layout&, Checkpoint& checkpoint) { checkpoint.journals.emplace_back(); },
       [](Layout& layout, Checkpoint& checkpoint) { checkpoint.state_log_length = layout.get_state_log_size() + 1; }};
   for (size_t index = 0; index < changes.size(); ++index) {

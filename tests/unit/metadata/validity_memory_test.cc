@@ -32,7 +32,7 @@ TEST(ValidityMemoryTest, ScatteredDamageAndLongRangesOfLargeDisksTakeLittleMemor
       validity.add_mark(member, RowMark::kRepairable, generator() % layout.get_row_count());
     validity.set_omittable(member, true);
     validity.set_invalidatable(member);
-    ASSERT_TRUE(validity.try_omit(member, {5, layout.get_row_count() - 5}));
+    ASSERT_TRUE(validity.try_omit({member, validity.get_generation(member)}, {5, layout.get_row_count() - 5}));
   }
   EXPECT_LT(read_resident_size() - initial_size, int64_t{256 * kMiB});
 }

@@ -39,11 +39,11 @@ void apply_random_change(Validity& validity) {
       validity.set_omittable(slot, true);
       validity.set_invalidatable(slot);
       const bool is_omission_expected = !is_last_redundancy(validity, slot, range);
-      RC_ASSERT(validity.try_omit(slot, range) == is_omission_expected);
+      RC_ASSERT(validity.try_omit({slot, validity.get_generation(slot)}, range) == is_omission_expected);
       return;
     }
     case 8:
-      return validity.exchange_disks(slot, generate_below(kLayout.get_slot_count()));
+      return validity.exchange_disks(generate_between(kLayout.get_member_count(), kLayout.get_slot_count() - 1));
     default:
       return validity.add_mark(slot, *rc::gen::elementOf(kRowMarks), row);
   }
@@ -62,23 +62,25 @@ TEST(ValidityTest, NewDiskInheritsNoDistrust) {
 TEST(ValidityTest, DistrustLastsWhileTheSetKeepsTheFormerDisk) {
   for (const bool has_returned : {false, true}) {
     Validity validity(kLayout);
-    const uint32_t alternate_slot = kLayout.get_alternate_slot(1);
+    const uint32_t mirror_slot = kLayout.get_member_count();
     for (const uint64_t row : {10, 11}) validity.suspect_member(1, row);
-    validity.add_tracking_slot(1, alternate_slot);
-    validity.exchange_disks(1, alternate_slot);
+    validity.add_mirror(1, mirror_slot);
+    validity.exchange_disks(mirror_slot);
     validity.reset_slot(1, 0);
     validity.set_scrub_cursor(0);
     validity.trust_scrubbed_members();
     EXPECT_TRUE(validity.get_distrusted_members().contains(1));
-    if (has_returned) validity.exchange_disks(1, alternate_slot);
-    validity.remove_tracking_slot(1, alternate_slot);
+    if (has_returned) validity.exchange_disks(mirror_slot);
+    validity.remove_mirror(mirror_slot);
     EXPECT_EQ(validity.get_distrusted_members().contains(1), has_returned);
   }
 }
 
 RC_GTEST_PROP(ValidityTest, StateLogRestoresEveryMarkAndCursor, ()) {
   Checkpoint checkpoint = make_superblock(kLayout).checkpoint;
-  checkpoint.slots.emplace_back();
+  while (checkpoint.slots.size() < kLayout.get_slot_count())
+    checkpoint.slots.push_back(
+        {.role = SlotRole::kFormer, .mirrored_member = static_cast<uint32_t>(generate_below(3))});
   Validity validity(kLayout);
   RC_ASSERT(validity.decode_state(checkpoint, {}));
   StateLog log;
