@@ -85,6 +85,23 @@ TEST_F(MirrorTest, CopyIsReportedAsFinishedWhenItsSourceIsReleased) {
   EXPECT_EQ(set_.get_status().members[0].former_address, "");
 }
 
+// The absence of the primary can be recorded only after member 1 has caught up (M3).
+TEST_F(MirrorTest, KeptSourceTakesOverFromAPrimaryThatDiedWhileTheSetHadNoSpareMember) {
+  SimulatedDisk& target = copy_while_p_are_dead();
+  wait_for_primary(set_, 0, target);
+  set_.fill_volume(volume_);
+  set_.wait_until_destaged();
+  target.power_off();
+  set_.run_for(200ms);
+  set_.get_disk(1).power_on();
+  set_.wait_for_member_state(1, MemberState::kInSync);
+  set_.run_for(1s);
+  ASSERT_EQ(count_events(set_, "copy_finished"), 0);
+  wait_for_primary(set_, 0, original_);
+  set_.remove_member(3);
+  set_.verify_volumes();
+}
+
 TEST_F(MirrorTest, AdoptionAcceptsTheKeptSourceForADeadPrimary) {
   SimulatedDisk& target = copy_while_p_are_dead();
   wait_for_primary(set_, 0, target);

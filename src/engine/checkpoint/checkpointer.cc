@@ -139,14 +139,6 @@ Task<Status> Checkpointer::write_switch_checkpoint(uint64_t sequence, DiskHandle
   co_return co_await writer.write_version(*version);
 }
 
-Task<Status> Checkpointer::write_committed_checkpoint(DiskHandle& disk, Superblock superblock) {
-  const std::shared_ptr<const Version> version = newest_;
-  if (!version) co_return context_.make_wait_error("the first checkpoint");
-  ECVOL_CO_RETURN_IF_ERROR(co_await commit_checkpoint(context_.get_io_deadline()));
-  MetadataWriter writer(disk, std::move(superblock), heartbeat_interval_, [](BootTime) {});
-  co_return co_await writer.write_version(*version);
-}
-
 void Checkpointer::record_switch_confirmation(uint32_t slot, uint64_t sequence) {
   if (is_committed(sequence) || context_.scope.is_stopped()) return;
   slots_[slot].confirmed_sequence = sequence;

@@ -61,8 +61,6 @@ class Checkpointer {
   uint64_t request_switch_checkpoint();
   // Writes that checkpoint to a disk without a session. Fails if it is committed already.
   Task<Status> write_switch_checkpoint(uint64_t sequence, DiskHandle& disk, Superblock superblock);
-  // Writes a committed checkpoint to a disk without a session, which shows whether it can confirm a switch.
-  Task<Status> write_committed_checkpoint(DiskHandle& disk, Superblock superblock);
   // Both disks of the slot have it, so the slot counts toward its commit, but toward no lease (M15).
   void record_switch_confirmation(uint32_t slot, uint64_t sequence);
   // Lets write_checkpoints() notice that its session has ended.

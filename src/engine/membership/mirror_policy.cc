@@ -20,9 +20,12 @@ MirrorAction decide_target_action(const MirrorState& state) {
 }
 
 MirrorAction decide_former_action(const MirrorState& state) {
-  // While p other members are lost, an unreadable sector of the primary would lose its block.
-  if (state.primary_sync == PrimarySync::kInSync)
-    return state.other_lost_count < state.parity_count ? MirrorAction::kRelease : MirrorAction::kKeep;
+  if (state.primary_sync == PrimarySync::kInSync) {
+    // While p other members are lost, an unreadable sector of the primary would lose its block. A dead primary counts
+    // as in sync until its absence can be recorded (M3).
+    const bool is_redundant = state.is_primary_connected && state.other_lost_count < state.parity_count;
+    return is_redundant ? MirrorAction::kRelease : MirrorAction::kKeep;
+  }
   if (!state.is_connected || !is_out_of_sync(state.primary_sync) || state.is_primary_offline)
     return MirrorAction::kKeep;
   // A primary that only catches up gets its rows from this mirror.

@@ -27,6 +27,7 @@ struct MirrorState {
   PrimarySync primary_sync = PrimarySync::kInSync;
   PrimaryAbsence primary_absence = PrimaryAbsence::kNone;
   bool is_primary_offline = false;
+  bool is_primary_connected = false;
   uint32_t parity_count = 0;
   uint32_t other_lost_count = 0;  // Of the other members.
 };

@@ -29,6 +29,7 @@ MirrorState MirrorSupervisor::get_state(uint32_t slot) const {
                     .has_damage = validity_.count_marks(slot, RowMark::kRepairable) != 0,
                     .is_given_up = table_.has_absence_expired(slot, context_.timeouts.copy_target_timeout),
                     .is_primary_offline = primary.is_offline,
+                    .is_primary_connected = table_.has_session(member),
                     .parity_count = table_.layout.parity_count,
                     .other_lost_count = (sessions_.get_lost_members() - BitMask::make_single(member)).get_count()};
   if (primary.is_out_of_sync) {

@@ -12,9 +12,9 @@ std::vector<MirrorState> enumerate_states() {
     for (const PrimarySync sync : {kInSync, kCatchingUp, kRebuilding, kUnrecorded}) {
       for (const auto absence : {PrimaryAbsence::kNone, PrimaryAbsence::kLasting, PrimaryAbsence::kGivenUp}) {
         for (uint32_t lost_count = 0; lost_count <= 3; ++lost_count) {
-          for (BitMask flags; flags.bits < 32; ++flags.bits) {
+          for (BitMask flags; flags.bits < 64; ++flags.bits) {
             states.push_back({role, flags.contains(0), flags.contains(1), flags.contains(2), flags.contains(3), sync,
-                              absence, flags.contains(4), /*parity_count=*/2, lost_count});
+                              absence, flags.contains(4), flags.contains(5), /*parity_count=*/2, lost_count});
           }
         }
       }
@@ -34,6 +34,7 @@ TEST(MirrorPolicyTest, NoActionCostsTheMemberARow) {
         break;
       case MirrorAction::kRelease:
         ASSERT_TRUE(state.role == SlotRole::kFormer && is_in_sync && state.other_lost_count < state.parity_count);
+        ASSERT_TRUE(state.is_primary_connected);
         break;
       case MirrorAction::kCancel:
         ASSERT_TRUE(state.role == SlotRole::kCopyTarget && !state.is_connected && state.is_given_up);
