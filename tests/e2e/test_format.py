@@ -14,7 +14,7 @@ from stored_set import (CLUSTER_ARGUMENTS, DIRTY_MEMBER, GEOMETRY, MEMBER_COUNT,
                         check_crash_state, crash_during_rebuild, create_volumes, edit_slots,
                         list_different_blocks, load_images, read_images, read_volumes, start_on_images)
 
-FROZEN_VERSIONS = [1, 2, 3, 4]
+FROZEN_VERSIONS = [1, 2, 3, 4, 5]
 UNKNOWN_FORMATS = [(6, 0, "format version 6"), (1, 0x40, "feature flags 0x40")]
 
 
@@ -65,10 +65,13 @@ def test_stored_set_recovers_while_p_members_are_absent(start_cluster, version):
     cluster.check_parity()
 
 
-@pytest.mark.parametrize("version, expected_events", [(2, ["checksums_complete"]), (3, []), (4, [])])
+# The sets before version 5 are too full for the replicas of their log.
+@pytest.mark.parametrize("version, expected_events", [
+    (2, ["checksums_need_space", "checksums_complete"]), (3, ["checksums_need_space"]), (4, ["checksums_need_space"]),
+    (5, [])])
 def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_cluster, version, expected_events):
     images = load_images(version)
-    expected_counts = [slot.checksum_error_count for slot in SetReader(images).state.slots]
+    expected_counts = [slot.checksum_error_count for slot in SetReader(images).state.slots[:len(images)]]
     cluster = start_on_images(start_cluster, images)
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("rebuilding")
@@ -84,8 +87,7 @@ def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_c
     cluster.run_admin("scrub", "start", "--wait")
     assert [member["checksum_error_count"] for member in cluster.get_status()["members"]] == expected_counts
     event_types = [event_type for event_type in list_event_types(cluster) if event_type.startswith("checksum")]
-    # These sets are too full for the replicas of their log.
-    assert event_types == ["checksums_need_space", *expected_events]
+    assert event_types == expected_events
 
 
 @pytest.mark.parametrize("version", [1, 2, 3])
