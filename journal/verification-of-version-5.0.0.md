@@ -1,0 +1,47 @@
+# The verification of 5.0.0
+
+## Disk faults on real processes
+
+A model that wrote none of the new mechanisms ran these tests, with scripts outside the repository. Every disk and controller was a process.
+The sets were 2+1, 3+2, 4+2, 10+2 and 4+3, on disks of 64 to 320 MiB. Most runs used builds from before poison and the mirrors were merged; only the last row used 4be50c09.
+No run had a wrong answer.
+
+| Test | What it does |
+|---|---|
+| Campaign | Injects overlapping faults of disks, links and controllers under a load whose history is checked for each sector. It ends with `ecvol check`, and reads everything without p disks. |
+| Upgrade campaign | Starts on 4.0.0, and stops or kills that controller during the faults. The first start of 5.0.0 is killed up to six times. |
+| Bad-block model | Damages rows beyond p, and then writes, discards, crashes, rebuilds and copies. Each block must have its value, and may fail only if it failed after the damage. |
+| Mirror model | Copies members and returns former disks under the checked load, with up to p members dead. It kills, pauses, cuts off and fills either disk, and kills the controller. |
+| Earlier faults | The scripts that showed the disk faults of 3.0.0 |
+
+| Build | Test | Result |
+|---|---|---|
+| a7b86869 | Upgrade campaign | 36 of 36 pass |
+| a7b86869 | Earlier faults | 77 of 88 exit with 0, three of them without reaching their trigger. Eight of the others fail on 4.0.0 too, two need the programs of older releases, and one times out in its set-up. |
+| The first with poison | Bad-block model | 15 of 47 hang in the replay, see below |
+| The next with poison | Bad-block model | 24 of 24 pass, 12 of them from 4.0.0 |
+| The same | Earlier faults | 42 of 43 pass. The other script's writes wait about as long as their timeout. They failed in 3 of 3 runs with poison, in 0 of 1 on a7b86869 and in 1 of 2 on 4.0.0. With 1.5 s less of media errors, it passes on 4be50c09. |
+| Poison and mirrors | Mirror model | 20 of 20 pass |
+| The same | Earlier faults of membership, recovery and operation | 38 of 38 pass |
+| The same | Upgrade campaign | 19 of 20 pass. The other ended early, because the script took its own stop of a controller for a crash. |
+| The same | Campaign with discards and deletions under load | 15 of 15 pass |
+| The same | Bad-block model with a destroyed checksum table and log, and `recover` | 30 of 30 pass, 15 of them from 4.0.0 |
+| The same | `adopt` with a mirror; a former disk that hangs, is rolled back or exchanges its address | All pass, once the controller lists only the adopted disks |
+| 4be50c09 | Campaign | 6 of 7 pass. In the other, a disk was rolled back while p members had missed its writes. The set stayed unavailable, as p + 1 losses imply. |
+
+The load writes some volumes through two direct connections. Since the attachments, the second gets `EPERM`, so the last row tests fewer writes and does not test P7.
+The load needs shared volumes for that.
+
+## Finds
+
+| Fault | How it was found | State |
+|---|---|---|
+| No random run had the default checksum log: replica extents were drawn for odd seeds, and replicated short rows for even ones. | Review | Fixed in 2d991824 |
+| After media errors in the checksum table had ended, a takeover waited for the paced repair, and asked for `recover`. That took 9.3 s of simulated time instead of 0.1 s. | 1 of 1,000 seeds with the default log | Fixed in af21eb0c |
+| After a crash during or just after a discard, the next start hung in the replay. | Bad-block model | Fixed before poison was merged |
+| With p members dead and unreadable sectors on a new primary, `--force` erased the kept source without consent to a loss. More than 1,000 of 2,048 blocks became unreadable. | 6 of 6 directed runs | The three commands now refuse that disk, and one run of each passes. |
+
+## Wrong guesses
+
+The first mirror model failed in 6 of 30 runs, and each had more than p losses. Four killed p members before the returned disk had caught up.
+Two interrupted the kept source, so that writes reached only unreadable sectors of the primary. The model now leaves out the check with dead members in the first case, and interrupts only the target in the second.
