@@ -1,0 +1,26 @@
+# What the changes of version 5.0.0 cost
+
+Version 4.0.0 (7ee7441) and a6c3a7b ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs. The host has other tenants.
+a6c3a7b has the [replicated checksum log](replicated-checksum-log.md), [poison](poison.md) and the attachments, which were measured together. **It lacks the [mirrors](mirrors.md), so their cost is unmeasured here.**
+
+```
+ecvol-bench run --runs 1 --healthy 3s --cycles 9s --duration 4s --distributions uniform --scenarios rebuild
+```
+
+Every run took 150,000 writes/s, and ended with a read-back without two members. No request failed, and none of the 8.2 million checked blocks of a run was wrong.
+
+| Measure | 4.0.0 | a6c3a7b |
+|---|---|---|
+| Rebuild, GB/s | 0.58, 0.78, 0.81 | 0.66, 0.62, 0.64 |
+| Its slowest cycle, GB/s | 0.51, 0.77, 0.80 | 0.59, 0.55, 0.58 |
+| Write p99 in the rebuild, ms | 6.7, 4.1, 3.6 | 6.3, 5.6, 4.5 |
+| Write p99 before it, ms | 4.3, 3.0, 2.8 | 3.8, 2.7, 2.6 |
+| Their ratio | 1.55, 1.38, 1.28 | 1.66, 2.10, 1.74 |
+| Read p99 in the rebuild, ms | 6.0, 3.9, 3.5 | 5.9, 5.2, 4.3 |
+| Longest request, ms | 23, 14, 16 | 25, 45, 21 |
+| Bytes written per tenant byte | 6.8, 7.1, 7.1 | 7.0, 7.1, 7.2 |
+
+**The rebuild is probably slower.** Its median is 18% lower. The ranges overlap only through the first run of 4.0.0, which was slow before the rebuild too. The ratios of the write p99 do not overlap,
+and the healthy set is no slower, which points to the rebuild itself. The cause has not been traced. The replica rows are rebuilt and count as no bytes, but they are only 1% of the disk.
+
+4.0.0 reached 1.02 GB/s with a write p99 of 2.4 ms on [an earlier host](results-of-version-4.0.0.md), so figures from different hosts do not compare.
