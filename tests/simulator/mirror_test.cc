@@ -52,6 +52,7 @@ class MirrorTest : public testing::Test {
   Cluster& cluster_ = set_.get_cluster();
   VolumeModel& volume_ = set_.create_full_volume();
   SimulatedDisk& original_ = set_.get_disk(0);
+  const std::string source_address_ = set_.get_status().members[0].address;
   const uint64_t block_ = find_block(0);
   const Home home_ = set_.find_home(volume_, block_);
 };
@@ -99,6 +100,37 @@ TEST_F(MirrorTest, KeptSourceTakesOverFromAPrimaryThatDiedWhileTheSetHadNoSpareM
   ASSERT_EQ(count_events(set_, "copy_finished"), 0);
   wait_for_primary(set_, 0, original_);
   set_.remove_member(3);
+  set_.verify_volumes();
+}
+
+TEST_F(MirrorTest, ForcedReplacementErasesTheKeptSourceOnlyIfItsPrimaryHasNoErrors) {
+  SimulatedDisk& target = copy_while_p_are_dead();
+  wait_for_primary(set_, 0, target);
+  const auto reuse_source = [&] {
+    return set_.call(set_.get_controller().replace_disk(1, source_address_, {.force = true}));
+  };
+  target.add_read_fault(home_.disk_block, 32, {.is_cleared_by_write = false});
+  set_.verify_volumes();
+  set_.wait_until([](const SetStatus& status) { return status.members[0].repairable_bytes == 0; });
+  EXPECT_THAT(std::string(reuse_source().message()), testing::HasSubstr("has had media or checksum errors"));
+  set_.verify_volumes();
+
+  target.clear_read_faults();
+  set_.wait_until([](const SetStatus& status) { return status.members[0].repairable_bytes == 0; });
+  set_.require_ok(set_.call(set_.get_controller().clear_disk_errors(0)));
+  set_.require_ok(reuse_source());
+  set_.wait_for_member_state(1, MemberState::kInSync);
+  set_.verify_volumes();
+}
+
+TEST_F(MirrorTest, ForcedReplacementKeepsTheSourceOfADisconnectedPrimary) {
+  SimulatedDisk& target = copy_while_p_are_dead();
+  wait_for_primary(set_, 0, target);
+  target.power_off();
+  set_.run_for(200ms);
+  EXPECT_FALSE(set_.call(set_.get_controller().replace_disk(1, source_address_, {.force = true})).ok());
+  set_.get_disk(1).power_on();
+  wait_for_primary(set_, 0, original_);
   set_.verify_volumes();
 }
 
