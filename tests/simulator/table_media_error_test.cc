@@ -75,6 +75,27 @@ TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfADegradedSet) {
   expect_no_loss();
 }
 
+TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfAMirrorWithMediaErrors) {
+  SimulatedDisk& former_disk = set.get_disk(1);
+  set.remove_member(1);
+  for (uint64_t row = geometry.log_row_count; row < geometry.get_copy_table_row(layout, 0, 2); ++row) {
+    const uint64_t disk_block = layout.get_row_offset(geometry.get_array_row(layout, row)) / kBlockSize;
+    set.get_disk(0).get_media().corrupt_block(disk_block);
+    former_disk.add_read_fault(disk_block, 1, {});
+  }
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.replace_member(1);
+  set.require_ok(set.write_blocks(volume, 0));
+  set.wait_until_destaged();
+  former_disk.power_on();
+  set.wait_for_session(former_disk);
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.run_for(10s);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  former_disk.clear_read_faults();
+  expect_no_loss();
+}
+
 // The set has no bad block while the repair of the table rows waits.
 TEST_F(TableMediaErrorTest, DegradedReadSucceedsWhenItsEntryReturns) {
   set.remove_member(1);

@@ -38,12 +38,24 @@ bool Window::delay_step(const Row& row, LossStep step) {
   return true;
 }
 
+bool Window::may_mirror_supply_block(const Row& row) const {
+  const BitMask usable = row.evidence.available - row.evidence.suspect - row.verdict.value().corrupt;
+  for (const uint32_t position : layout_.get_all_members() - usable) {
+    const BitMask mirror_slots = array_.validity.get_mirror_slots(layout_.get_member(row.row, position));
+    for (const uint32_t slot : (mirror_slots & array_.sessions.get_connected_slots())) {
+      if (array_.validity.is_block_current(slot, row.row)) return true;
+    }
+  }
+  return false;
+}
+
 void Window::handle_table_row(Row& row) {
   ChecksumTable& table = array_.checksums;
   const bool is_undecodable = !row.verdict.value().placeholders.is_empty();
   const ChecksumGeometry& geometry = table.get_geometry();
   const bool is_log_row = geometry.is_log_table_row(layout_, geometry.find_table_row(layout_, row.row).value());
-  const bool may_return = !row.unreadable.is_empty() && !job_.is_discard;
+  const bool may_return =
+      (!row.unreadable.is_empty() || (!is_log_row && may_mirror_supply_block(row))) && !job_.is_discard;
   if (row.checksums.value().check == RowCheck::kWriteVersion) {
     // A region's entries may be all that can confirm their blocks (K7). Those of the log are in memory.
     if (may_return && !is_log_row) {
