@@ -126,10 +126,17 @@ TEST_F(MirrorTest, ForcedReplacementErasesTheKeptSourceOnlyIfItsPrimaryHasNoErro
 TEST_F(MirrorTest, ForcedReplacementKeepsTheSourceOfADisconnectedPrimary) {
   SimulatedDisk& target = copy_while_p_are_dead();
   wait_for_primary(set_, 0, target);
+  // Member 1 completes the quorum of the command, and stays out of sync.
+  set_.fill_volume(volume_);
+  set_.wait_until_destaged();
+  set_rebuild_paused(true);
+  set_.get_disk(1).power_on();
+  set_.wait_for_member_state(1, MemberState::kCatchingUp);
   target.power_off();
   set_.run_for(200ms);
-  EXPECT_FALSE(set_.call(set_.get_controller().replace_disk(1, source_address_, {.force = true})).ok());
-  set_.get_disk(1).power_on();
+  const Status status = set_.call(set_.get_controller().add_spare(source_address_, /*force=*/true));
+  EXPECT_THAT(std::string(status.message()), testing::HasSubstr("is disconnected"));
+  set_rebuild_paused(false);
   wait_for_primary(set_, 0, original_);
   set_.verify_volumes();
 }
