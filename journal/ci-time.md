@@ -32,3 +32,22 @@ A rebuild cannot do that, because its requests queue behind each other.
 
 Running the end-to-end tests beside the builds would hide most of their time. It was not done, because their time limits would then depend on the
 other load again. Scrubbing several members' journals at once was rejected too: one read in flight is what keeps a shared link's queue short.
+
+## Unity builds, and presets side by side
+
+With 4.0.0, `.ci/run` had grown back to 2,385 s. The aim was 20 minutes without checking less.
+
+| Change | Result |
+|---|---|
+| Each directory is compiled in unity files | A full release build takes 16 instead of 40 CPU minutes. The `per-file` preset keeps the other way. |
+| clang-tidy reads the unity files | The whole lint takes 55 CPU minutes. It still found errors that were planted in included sources. |
+| The real-time tests of the three presets run side by side, on disjoint CPUs | See below |
+
+The first attempt gave every end-to-end test two CPUs, with 3, 5 and 8 workers for release, ASan and TSan. They took 11, 13 and 15 minutes, beside other load.
+Release passed, but the tests of `ecvol-bench` failed under both sanitizers, because the benchmark leaves its whole set one CPU of two. A rebuild then did not end within 300 s,
+and a disk process spun at its exit while LeakSanitizer traced it. With four CPUs, the tests that were repeated pass. No other test failed for lack of CPUs.
+
+A sanitizer's worker therefore has four CPUs again, with 2, 3 and 4 workers. **By the sums of the test times, that misses the 20 minutes.**
+Giving four CPUs only to the benchmark's tests should save about five minutes, and has not been tried. The scale test of 20+4 took 808 s under TSan on two CPUs, and bounds any such split.
+
+Unity files also link more than a program uses. `ecvol-bench` got the agent's instantiations of `std::regex`, which cpp-httplib then called. TSan does not see that library's guards of static variables, and reported races, so the matchers are suppressed.

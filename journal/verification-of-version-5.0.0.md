@@ -1,5 +1,29 @@
 # The verification of 5.0.0
 
+## Random runs
+
+36,100 fresh seeds from 91000000 ran on one build, f9d537d8, whose engine is final. [Three failed](bugs/open-random-runs.md), one of them with lost blocks and none with a wrong answer.
+The oracle for mirrors checked 244,040 rows that needed one.
+
+## Not verified
+
+- Ten campaigns with overlapping media errors, and all the scripts of earlier faults, on the final engine.
+- The cost of each rule by itself, and the cause of [the slower rebuild](results-of-version-5.0.0.md).
+- 200,000 writes/s and the takeover time at the real size with the replicated log. The host was too busy for either version.
+- `scripts/test-vm` in one run. Its tests passed separately. The agent's AppArmor rule is untested.
+- The mutations of the mirrors, and five of those of poison, were only checked to apply.
+- No second reviewer has read the tests that poison replaced, the row of "Limits" on earlier releases' bad blocks, or the changed bounds of `test_scale.py`.
+
+## Gaps without a test
+
+- `ecvol check` ignores the replica rows, so it reports every row as unverified after more than p losses in a long row of the checksum log.
+- On an upgraded set with a lost member, the rewrite of the checksum log seems to wait, and health does not warn.
+- A discard with a full journal has no directed test.
+- `--force` erases a kept source if its primary has bad sectors that nothing has read yet.
+- A former disk with many dirty rows shares the rebuild's rate with its replacement: redundancy returned after 3.0 s of simulated time, against 1.3 s with 4.0.0.
+- An attachment can outlast its use until its process ends, after a killed worker or a failed hot-plug in an outage. Two hosts with one name and one machine id detach each other's guests.
+- `src/engine` has grown by about 1,100 lines, although the aim was to shrink it.
+
 ## Disk faults on real processes
 
 A model that wrote none of the new mechanisms ran these tests, with scripts outside the repository. Every disk and controller was a process.

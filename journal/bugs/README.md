@@ -7,6 +7,7 @@ The table lists the bugs that are open, in the order of the README's [known issu
 
 | Known issue and its file | Expected failures |
 |---|---|
+| [Blocks can stay bad after transient media errors on more than p disks](open-random-runs.md) | `test_random_run_has_no_violation[91002367]` |
 | [The resumed source of a migration writes beside its destination](resumed-source-of-a-migration.md) | `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` |
 | [`volume delete` deletes the read-only volume of a running guest](read-only-volume-of-an-idle-guest-is-deleted.md) | `test_read_only_volume_of_an_idle_guest_is_not_deleted[True]` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
@@ -27,3 +28,4 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | [A guest with a qcow2 image gets I/O errors until it is started again](outage-at-a-migration-closes-a-qcow2-image.md) | `test_qcow2_image_is_usable_after_a_failed_migration[True]` |
 | [The first start after an upgrade from 1.0.0 waits](upgrade-waits-for-replaced-listed-disks.md) | `SetBindingTest.FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced` |
 | [An upgrade needs `recover --accept-data-loss`](upgrade-during-a-catch-up-needs-consent.md) | `UnlistedDiskJournalTest.TakeoverNeedsNoConsent` |
+| [Rare random runs](open-random-runs.md#the-other-seeds) | The other seeds of `test_random_run_has_no_violation` |
