@@ -47,7 +47,7 @@ The first attempt gave every end-to-end test two CPUs, with 3, 5 and 8 workers f
 Release passed, but the tests of `ecvol-bench` failed under both sanitizers, because the benchmark leaves its whole set one CPU of two. A rebuild then did not end within 300 s,
 and a disk process spun at its exit while LeakSanitizer traced it. With four CPUs, the tests that were repeated pass. No other test failed for lack of CPUs.
 
-A sanitizer's worker therefore has four CPUs again, with 2, 3 and 4 workers. **By the sums of the test times, that misses the 20 minutes.**
+A sanitizer's worker therefore has four CPUs again, with 2, 3 and 4 workers. **That misses the 20 minutes:** the builds, the lint and the simulator took 756 s with a warm compiler cache, and the real-time tests take longer.
 Giving four CPUs only to the benchmark's tests should save about five minutes, and has not been tried. The scale test of 20+4 took 808 s under TSan on two CPUs, and bounds any such split.
 
 Unity files also link more than a program uses. `ecvol-bench` got the agent's instantiations of `std::regex`, which cpp-httplib then called. TSan does not see that library's guards of static variables, and reported races, so the matchers are suppressed.

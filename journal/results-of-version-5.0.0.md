@@ -23,4 +23,15 @@ Every run took 150,000 writes/s, and ended with a read-back without two members.
 **The rebuild is probably slower.** Its median is 18% lower. The ranges overlap only through the first run of 4.0.0, which was slow before the rebuild too. The ratios of the write p99 do not overlap,
 and the healthy set is no slower, which points to the rebuild itself. The cause has not been traced. The replica rows are rebuilt and count as no bytes, but they are only 1% of the disk.
 
+The final engine (497c971) ran in the same way. Every run ended with a read-back, and had no wrong block and no failed request.
+
+| Measure | 4.0.0 | 497c971 |
+|---|---|---|
+| Rebuild, GB/s | 0.44, 0.58, 0.92 | 0.47, 0.70, 0.84 |
+| Write p99 in the rebuild, ms | 8.0, 4.5, 2.7 | 9.2, 4.7, 2.7 |
+| p99.9, ms | 12, 9.7, 4.5 | 82, 15, 5.1 |
+| Longest request, ms | 98, 18, 10 | 130, 39, 20 |
+
+The host became quieter with each pair, so these rates show no difference. The tail was longer in all three pairs.
+
 4.0.0 reached 1.02 GB/s with a write p99 of 2.4 ms on [an earlier host](results-of-version-4.0.0.md), so figures from different hosts do not compare.

@@ -14,6 +14,9 @@ The oracle for mirrors checked 244,040 rows that needed one.
 - The mutations of the mirrors, and five of those of poison, were only checked to apply.
 - No second reviewer has read the tests that poison replaced, the row of "Limits" on earlier releases' bad blocks, or the changed bounds of `test_scale.py`.
 
+`test_client_resumes_after_the_server_has_lost_power[True]` failed once under TSan, and its output was lost. It then passed more than 60 times.
+Its socket filter could also match a disk's connection with the same source port, and now names the controller's port. That cause is inferred.
+
 ## Gaps without a test
 
 - `ecvol check` ignores the replica rows, so it reports every row as unverified after more than p losses in a long row of the checksum log.

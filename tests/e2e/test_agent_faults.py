@@ -171,7 +171,9 @@ def test_client_resumes_after_the_server_has_lost_power(namespace_cluster, start
     cluster.run_verb("pause", "controller0")
     if is_acknowledged:
         cookie = client.start_write(1)
-        wait_until(lambda: int(cluster.run_in_namespace("ss", "-Htn", "dport", port).stdout.split()[1]) > 4096,
+        # A connection to a disk can have the same source port.
+        socket_filter = ["sport", urlsplit(cluster.controllers[0]["uri"]).port, "dport", port]
+        wait_until(lambda: int(cluster.run_in_namespace("ss", "-Htn", *socket_filter).stdout.split()[1]) > 4096,
                    "the request in the controller's socket")
     cluster.run_in_namespace("nft", "add table inet outage; add chain inet outage input { type filter hook input "
                              f"priority 0; }}; add rule inet outage input tcp dport {port} drop; "
