@@ -121,7 +121,9 @@ class RowVerifier {
       if (matches_entry(position, codeword.blocks[position])) matching.insert(position);
     }
     // A keyed hash confirms a block by itself. That recovers a lost block after a write to another one of its row.
-    if (matching == decoded || !checksums_.is_unconverted) add_candidates(codeword, matching);
+    // A CRC does not: it is linear like the code, so a block that is decoded from stale ones can pass it.
+    const bool is_keyed = checksums_.check == RowCheck::kEntries && !checksums_.is_unconverted;
+    if (matching == decoded || is_keyed) add_candidates(codeword, matching);
     return !checksums_.is_unconverted && matching == decoded && agreeing_count > layout_.data_count &&
            with_candidate_.contains_all(get_open_positions());
   }
