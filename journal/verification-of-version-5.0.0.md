@@ -2,7 +2,7 @@
 
 ## Random runs
 
-36,100 fresh seeds from 91000000 ran on one build, f9d537d8, whose engine is final. [Three failed](bugs/open-random-runs.md), one of them with lost blocks and none with a wrong answer.
+36,100 fresh seeds from 91000000 ran on one build, f9d537d8, whose engine is final. Three failed, [one of them](bugs/table-block-decoded-from-stale-parity.md) with lost blocks and none with a wrong answer.
 The oracle for mirrors checked 244,040 rows that needed one.
 
 ## Not verified

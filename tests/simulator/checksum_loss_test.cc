@@ -57,9 +57,10 @@ TEST_F(UncachedTableTest, ReplacementIsNotDistrustedForItsPredecessorsErrors) {
   EXPECT_LE(failed_count, uint64_t{3} * geometry.block_row_count * layout.data_count);
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_for_state(SetState::kHealthy);
+  EXPECT_GT(set.get_status().bad_block_count, 0);
   discard_bad_blocks(set);
   set.verify_volumes();
-  EXPECT_GT(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
   EXPECT_EQ(set.get_status().bad_block_count, 0);
 }
 

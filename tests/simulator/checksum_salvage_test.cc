@@ -65,10 +65,18 @@ TEST_F(ChecksumSalvageTest, LostTableRowsCostOnlyTheBlocksWhoseEntriesAreLost) {
   // Each of two table rows loses at most 3 blocks. A row without entries then has 3 blocks that nothing can confirm.
   const uint64_t max_lost_count = uint64_t{2} * 3 * geometry.block_row_count * 3;
   EXPECT_LE(count_failed_reads(), max_lost_count);
-  rebuild_members();
+  for (const uint32_t member : {1, 2}) set.replace_member(member);
+  set.wait_for_state(SetState::kHealthy);
   set.restart_controller();
   EXPECT_LE(set.get_status().bad_block_count, max_lost_count);
   EXPECT_LE(count_failed_reads(), max_lost_count);
+  // The replaced disks may return with the table's blocks, so only the operator gives those up.
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kBelieve).discarded_row_count, 0);
+  set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
+  EXPECT_EQ(count_failed_reads(), 0);
+  set.complete_scrub();
+  set.verify_set();
 }
 
 TEST_F(ChecksumSalvageTest, RowsBetweenLostTableRowsKeepTheirEntries) {

@@ -96,6 +96,18 @@ TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfAMirrorWithMediaErrors) {
   expect_no_loss();
 }
 
+TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfAnAbsentFormerDisk) {
+  SimulatedDisk& former_disk = set.get_disk(1);
+  set.remove_member(1);
+  for (uint64_t row = geometry.log_row_count; row < geometry.get_copy_table_row(layout, 0, 2); ++row)
+    set.get_disk(0).get_media().corrupt_block(layout.get_row_offset(geometry.get_array_row(layout, row)) / kBlockSize);
+  set.replace_member(1);
+  set.run_for(10s);
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
+  former_disk.power_on();
+  expect_no_loss();
+}
+
 // The set has no bad block while the repair of the table rows waits.
 TEST_F(TableMediaErrorTest, DegradedReadSucceedsWhenItsEntryReturns) {
   set.remove_member(1);

@@ -47,8 +47,7 @@ class Window {
   void handle_unknown_blocks(Row& row);
   // Returns whether the row still waits for its unreadable blocks before it takes `step`.
   bool delay_step(const Row& row, LossStep step);
-  // Whether a connected mirror has a block that the row lacks, and has only had a media error there. A disconnected
-  // mirror does not count, because most former disks are dead.
+  // Whether a mirror has a block that the row lacks, and is absent or has only had a media error there.
   bool may_mirror_supply_block(const Row& row) const;
   void handle_table_row(Row& row);
   void add_marks(const Row& row, BitMask positions, RowMark mark);

@@ -41,8 +41,7 @@ bool Window::delay_step(const Row& row, LossStep step) {
 bool Window::may_mirror_supply_block(const Row& row) const {
   const BitMask usable = row.evidence.available - row.evidence.suspect - row.verdict.value().corrupt;
   for (const uint32_t position : layout_.get_all_members() - usable) {
-    const BitMask mirror_slots = array_.validity.get_mirror_slots(layout_.get_member(row.row, position));
-    for (const uint32_t slot : (mirror_slots & array_.sessions.get_connected_slots())) {
+    for (const uint32_t slot : array_.validity.get_mirror_slots(layout_.get_member(row.row, position))) {
       if (array_.validity.is_block_current(slot, row.row)) return true;
     }
   }
