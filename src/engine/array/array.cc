@@ -266,11 +266,15 @@ bool Array::report_corruption(const RowSnapshot& source, uint32_t position, std:
   const uint32_t slot = is_published ? member : source.get_slot(context.layout, position);
   // Every disk of the member gets a published block.
   if (is_published) validity.invalidate_mirrors(member, row);
+  const bool is_disk_at_fault = is_extent_state_known(row);
   if (get_extent_state(row / context.layout.get_extent_row_count()) == ExtentState::kFreeing ||
       !validity.is_block_valid(slot, row) ||
       !overlay.try_mark_invalid(row, position, version, RowMark::kRepairable, is_published, slot)) {
     return false;
   }
+  checkpointer.request_checkpoint(Urgency::kNextInterval);
+  damage_marked.notify_all();
+  if (!is_disk_at_fault) return true;
   if (stored_block == nullptr || !checksums.may_be_from_earlier_merge({row, position}, stored_block))
     checksums.suspect_member(member, row);
   const uint64_t error_count = ++sessions.get_statistics(slot).checksum_error_count;
@@ -280,8 +284,6 @@ bool Array::report_corruption(const RowSnapshot& source, uint32_t position, std:
                        describe_disk(member, slot), position < context.layout.data_count ? "data" : "parity",
                        context.layout.get_row_offset(row), error_count);
   }
-  checkpointer.request_checkpoint(Urgency::kNextInterval);
-  damage_marked.notify_all();
   return true;
 }
 

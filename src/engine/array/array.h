@@ -14,9 +14,10 @@
 namespace ecvol {
 
 enum class ExtentState : uint8_t {
-  kAllocated,  // Also the state of an extent whose mapping is unknown.
-  kFree,       // Zero on every member.
-  kFreeing,    // Its content does not matter and its parity may be wrong.
+  kAllocated,
+  kFree,     // Zero on every member.
+  kFreeing,  // Its content does not matter and its parity may be wrong.
+  kUnknown,  // Any of these, because the catalog is not loaded or is damaged (V11).
 };
 
 // Reads one block without any check. Returns null if that fails.
@@ -30,7 +31,15 @@ class Array {
         Checkpointer& shared_checkpointer, const std::vector<Channels*>& writer_channels);
   void start();
 
-  ExtentState get_extent_state(uint64_t extent) const { return extent_states_[extent].load(); }
+  // An extent of unknown state may hold data, so it counts as allocated.
+  ExtentState get_extent_state(uint64_t extent) const {
+    const ExtentState state = extent_states_[extent].load();
+    return state == ExtentState::kUnknown ? ExtentState::kAllocated : state;
+  }
+  // Unless it is known, a wrong block of `row` may result from an interrupted zeroing, and is no fault or loss (V11).
+  bool is_extent_state_known(uint64_t row) const {
+    return extent_states_[row / context.layout.get_extent_row_count()].load() != ExtentState::kUnknown;
+  }
   void set_extent_state(uint64_t extent, ExtentState state) { extent_states_[extent] = state; }
 
   // Starts to load what a read of `row` looks up. Each of these misses the processor's cache in a large set.

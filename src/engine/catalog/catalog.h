@@ -36,8 +36,9 @@ class Catalog {
  public:
   Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, std::vector<VolumeLane> volume_lanes,
           const Uuid& set_uuid);
-  // Precedes load_catalog(). System extents have no owner in the extent map, and are never free.
-  void set_system_extents(std::vector<ExtentRun> runs) { system_extents_ = std::move(runs); }
+  // Precedes load_catalog(). System extents have no owner in the extent map, and are never free. The state of
+  // all other extents is unknown until the load.
+  void set_system_extents(std::vector<ExtentRun> runs);
   // May be called again after a failure.
   Task<Status> load_catalog(TimePoint deadline);
   // Whether the rewrite of the rows that the load has found outdated or unconfirmed is still uncommitted.

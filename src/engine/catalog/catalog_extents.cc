@@ -24,6 +24,13 @@ void append_zero_ranges(std::vector<RowRange>& ranges, RowRange rows) {
 
 }  // namespace
 
+void Catalog::set_system_extents(std::vector<ExtentRun> runs) {
+  system_extents_ = std::move(runs);
+  for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
+    if (!is_system_extent(extent)) array_.set_extent_state(extent, ExtentState::kUnknown);
+  }
+}
+
 Task<Status> Catalog::load_catalog(TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await store_.load_blocks(deadline));
   store_.report_wrong_blocks();
@@ -59,6 +66,7 @@ void Catalog::load_volumes() {
     const ExtentOwner owner = store_.get_extent_owner(extent);
     if (!added_ids.contains(owner.volume_id)) continue;
     Entry& entry = entries_.at(owner.volume_id);
+    array_.set_extent_state(extent, ExtentState::kAllocated);
     entry.state->load_mapping(owner.volume_extent, extent);
     ++entry.allocated_extent_count;
   }

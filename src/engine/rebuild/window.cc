@@ -62,6 +62,9 @@ void Window::apply_verdict(Row& row) {
     ++result_.corrupt_row_count;
     return;
   }
+  // The row waits for the catalog, because its blocks may belong to no volume (V11).
+  if (row.verdict && !row.is_extent_state_known && row.verdict->known != layout_.get_data_positions())
+    row.verdict.reset();
   if (!row.verdict) {
     result_.has_unreachable_member = true;
     ++result_.blocked_row_count;
@@ -122,7 +125,7 @@ void Window::accept_row(Row& row) {
   } else if (parities.get_count() > 1 && (verdict.differing - row.evidence.suspect).contains_all(parities)) {
     mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
     result_.repaired_block_count += parities.get_count();
-    result_.parity_mismatch_rows.push_back(row.row);
+    if (row.is_extent_state_known) result_.parity_mismatch_rows.push_back(row.row);
   } else {
     report_corruption(row, verdict.differing);
   }

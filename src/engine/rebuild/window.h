@@ -22,6 +22,7 @@ class Window {
   struct Row : RowState {
     uint64_t row = 0;
     bool is_allocated = false;
+    bool is_extent_state_known = false;
     std::optional<RowVerdict> verdict;  // Nothing while the row needs more blocks.
     RowDecision decision;
     BitMask mirrored;        // The available blocks that a mirror has supplied.

@@ -59,6 +59,7 @@ Task<> Window::start_round(BitMask failed_members) {
   for (size_t index = 0; index < rows_.size(); ++index) {
     Row& row = rows_[index];
     row.verdict.reset();
+    row.is_extent_state_known = array_.is_extent_state_known(row.row);
     // A trim frees an extent without zeroing its parity, and may do so after the scrub has passed over the free ones.
     const ExtentState state = array_.get_extent_state(row.row / layout_.get_extent_row_count());
     row.is_allocated = state == ExtentState::kAllocated || (state == ExtentState::kFree && reads_free_rows);
