@@ -8,11 +8,11 @@
 #include <charconv>
 
 #include "agent/client_process.h"
-#include "agent/grow.h"
 #include "agent/listener.h"
 #include "agent/worker.h"
 #include "base/units.h"
 #include "command_line/parsed_option.h"
+#include "guest_disk/grow.h"
 #include "io/event_loop.h"
 #include "process/child_process.h"
 

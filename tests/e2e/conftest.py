@@ -4,13 +4,14 @@ import os
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from agent import Agent, ClientProcess, format_controller_arguments
-from harness import Cluster, NamespaceCluster, check_logs
+from harness import CRASH_PATTERN, Cluster, NamespaceCluster, check_logs, find_logs, format_log_excerpt, read_logs
 
 # These take minutes under a sanitizer. They start first, so that no worker runs one while the others are idle.
 LONGEST_TEST_NAMES = ("test_real_geometry_recovers", "test_run_measures_the_headline", "test_many_volumes_trim_at_once",
@@ -30,6 +31,19 @@ def pytest_configure() -> None:
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items.sort(key=lambda item: not item.name.startswith(LONGEST_TEST_NAMES))
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, None]:
+    """Adds the logs below a failed test's directories to its report, those with a crash report first."""
+    report = (yield).get_result()
+    if not report.failed:
+        return
+    values = [value.directory if isinstance(value, Cluster) else value for value in item.funcargs.values()]
+    logs = read_logs(path for value in values if isinstance(value, Path) for path in find_logs(value))
+    for path, text in sorted(logs.items(), key=lambda entry: not CRASH_PATTERN.search(entry[1])):
+        if text:
+            report.sections.append((str(path), format_log_excerpt(text)))
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ import re
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -51,14 +51,28 @@ def find_free_port() -> int:
         return listener.getsockname()[1]
 
 
+def format_log_excerpt(text: str) -> str:
+    """Returns the crash report in a log, or else its end."""
+    crash = CRASH_PATTERN.search(text)
+    return text[max(crash.start() - 2000, 0):][:24000] if crash else text[-4000:]
+
+
+def read_logs(paths: Iterable[Path]) -> dict[Path, str]:
+    return {path: path.read_text(errors="replace") for path in sorted(paths)}
+
+
 def check_logs(paths: Iterable[Path]) -> None:
-    """Prints each log's crash report or else its end, which pytest shows on failure, and fails if one has a report."""
-    logs = {path: path.read_text(errors="replace") for path in sorted(paths)}
-    for path, text in logs.items():
-        crash = CRASH_PATTERN.search(text)
-        excerpt = text[max(crash.start() - 2000, 0):][:24000] if crash else text[-8000:]
-        print(f"--- {path.name}\n{excerpt}")
-    assert [path.name for path, text in logs.items() if CRASH_PATTERN.search(text)] == []
+    """Fails if a log has a crash report."""
+    reports = [f"--- {path}\n{format_log_excerpt(text)}" for path, text in read_logs(paths).items()
+               if CRASH_PATTERN.search(text)]
+    assert not reports, "\n".join(reports)
+
+
+def find_logs(directory: Path) -> Iterator[Path]:
+    """Skips mount points, whose file system may be frozen or have lost its server."""
+    for parent, directory_names, file_names in os.walk(directory):
+        directory_names[:] = [name for name in directory_names if not os.path.ismount(Path(parent, name))]
+        yield from (path for name in file_names if name.endswith(".log") and (path := Path(parent, name)).is_file())
 
 
 class Cluster:

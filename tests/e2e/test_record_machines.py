@@ -7,7 +7,7 @@ import signal
 import subprocess
 from contextlib import ExitStack, suppress
 
-from harness import BIN_DIRECTORY, REPOSITORY, check_logs, run_ecvol, run_program, wait_until
+from harness import BIN_DIRECTORY, REPOSITORY, check_logs, find_logs, run_ecvol, run_program, wait_until
 
 SCRIPT = [REPOSITORY / "scripts/record-machines", "--programs", BIN_DIRECTORY]
 
@@ -59,5 +59,5 @@ def test_recording_covers_a_rebuild_and_counts_a_failover(memory_directory):
         recorder.terminate()
         assert recorder.wait(timeout=120) == 1
     summary = (memory_directory / "client.log").read_text().splitlines()[-1]
-    check_logs(memory_directory.glob("*.log"))
+    check_logs(find_logs(memory_directory))
     assert re.match(r"FAILED: violations=0 requests_with_error=0 failovers=[1-9]\d* reconnections=[1-9]", summary)

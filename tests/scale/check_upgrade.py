@@ -18,7 +18,7 @@ import nbd
 
 import harness
 from format_reader import BLOCK_SIZE
-from harness import MIB, Cluster, check_logs, run_ecvol, wait_until
+from harness import MIB, Cluster, format_log_excerpt, run_ecvol, wait_until
 
 MEMBER_COUNT = 12
 LOST_MEMBER, HUNG_MEMBER, CORRUPTED_MEMBER = 1, 4, 7
@@ -162,7 +162,8 @@ def main():
             try:
                 check_upgrade(cluster, scenario, Path(sys.argv[1]))
             except AssertionError:
-                check_logs(cluster.directory.glob("controller*.log"))
+                for path in cluster.directory.glob("controller*.log"):
+                    print(f"--- {path.name}\n{format_log_excerpt(path.read_text(errors='replace'))}")
                 raise
             finally:
                 cluster.delete_nodes()

@@ -1,1 +1,1 @@
-ecvol_add_test(agent ecvol_agent)
+ecvol_add_test(agent ecvol_agent ecvol_guest_disk)

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "agent/attachment_table.h"
-#include "agent/grow.h"
+#include "guest_disk/grow.h"
 
 namespace ecvol::agent {
 namespace {

@@ -1,6 +1,6 @@
 // QEMU learns the size of an NBD export only when it opens a node, and libvirt finds a disk's nodes by their names. So
 // the disk moves to a temporary node, and from there to a new node with libvirt's name.
-#include "agent/grow.h"
+#include "guest_disk/grow.h"
 
 #include <absl/strings/ascii.h>
 
