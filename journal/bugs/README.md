@@ -8,7 +8,6 @@ The table lists the bugs that are open, in the order of the README's [known issu
 | Known issue and its file | Expected failures |
 |---|---|
 | [The resumed source of a migration writes beside its destination](resumed-source-of-a-migration.md) | `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` |
-| [`volume delete` deletes the read-only volume of a running guest](read-only-volume-of-an-idle-guest-is-deleted.md) | `test_read_only_volume_of_an_idle_guest_is_not_deleted[True]` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
 | [A disk failure during a write to a damaged row can fail all writes](held-home-write-stops-all-writes.md) | `HeldWideRowTest.IntactRowsStayWritable` |
 | [Writes to intact rows can fail](late-replies-during-long-media-errors.md) | `FaultyRowWriteTest.BurstToManyHungRowsFailsNoWriteToAnIntactRow` |

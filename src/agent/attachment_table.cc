@@ -68,7 +68,7 @@ Task<Result<Attachment*>> AttachmentTable::try_attach(nbd::AttachmentRequest req
   const Result<std::vector<nbd::AttachmentEntry>> entries = co_await controllers_.run_operation(
       {.deadline = deadline, .is_cancelled = [this] { return has_process_ended_; }}, request);
   // A guest's entry may be older than this worker, and then it must stay.
-  if (absl::IsDeadlineExceeded(entries.status()) && guest_.uuid.empty() && !request.is_read_only) {
+  if (absl::IsDeadlineExceeded(entries.status()) && guest_.uuid.empty()) {
     undo_attach(std::move(request));
     co_return entries.status();
   }
@@ -84,8 +84,9 @@ Attachment& AttachmentTable::add_entry(const nbd::AttachmentEntry& entry) {
   if (const auto existing = attachments_.find(key); existing != attachments_.end()) return existing->second;
   const bool is_stored = entry.id != nbd::kReadOnlyAttachmentId;
   if (is_stored) spdlog::info("{}: attached as {}", entry.volume, entry.id);
+  const std::string export_id = entry.is_read_only ? std::string(nbd::kReadOnlyAttachmentId) : entry.id;
   Attachment attachment{.entry = entry,
-                        .volume = std::make_shared<ForwardedVolume>(controllers_, entry.volume, entry.id),
+                        .volume = std::make_shared<ForwardedVolume>(controllers_, entry.volume, export_id),
                         .use = AttachmentUse(is_stored && !guest_.uuid.empty())};
   return attachments_.emplace(key, std::move(attachment)).first->second;
 }

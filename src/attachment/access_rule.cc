@@ -10,6 +10,12 @@ const Attachment* find_attachment(const AttachmentList& attachments, const std::
   return entry == attachments.end() ? nullptr : &*entry;
 }
 
+// A connection uses no read-only entry.
+const Attachment* find_writer_attachment(const AccessState& state, const AccessConnection& connection) {
+  const Attachment* const attachment = find_attachment(state.attachments, connection.attachment_id);
+  return attachment == nullptr || attachment->is_read_only ? nullptr : attachment;
+}
+
 template <typename Predicate>
 void close_connections(AccessState& state, AccessEffects& effects, Predicate predicate) {
   std::erase_if(state.connections, [&](const auto& entry) {
@@ -21,7 +27,7 @@ void close_connections(AccessState& state, AccessEffects& effects, Predicate pre
 
 // Whether the attachment with the connection's id admits it.
 Status check_attachment(const AccessState& state, const AccessConnection& connection) {
-  const Attachment* const attachment = find_attachment(state.attachments, connection.attachment_id);
+  const Attachment* const attachment = find_writer_attachment(state, connection);
   if (attachment == nullptr) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume {0} has no attachment {1}; open it without '+{1}', or for a client that reconnects by "
@@ -46,7 +52,7 @@ Status check_attachment(const AccessState& state, const AccessConnection& connec
 Status check_no_active_attachment(const AccessState& state) {
   // The last one is the destination of a migration, or else the only one.
   const auto holder = std::find_if(state.attachments.rbegin(), state.attachments.rend(),
-                                   [](const Attachment& attachment) { return attachment.is_active(); });
+                                   [](const Attachment& attachment) { return attachment.is_active_writer(); });
   return holder == state.attachments.rend() ? Status() : make_attached_error(state.volume_name, *holder);
 }
 
@@ -64,7 +70,9 @@ Status check_no_holder(const AccessState& state, uint64_t own_id = 0) {
 }
 
 Status check_new_attachment(const AccessState& state, const AttachEvent& event) {
-  const AttachmentList& attachments = state.attachments;
+  if (event.attachment.is_read_only) return {};
+  AttachmentList attachments = state.attachments;
+  std::erase_if(attachments, [](const Attachment& attachment) { return attachment.is_read_only; });
   const auto revoked = std::ranges::find_if_not(attachments, &Attachment::is_active);
   // The source of the migration may be the revoked process, whose guest is outdated.
   if (event.is_incoming && revoked != attachments.end()) {
@@ -106,15 +114,19 @@ Result<AccessEffects> handle_event(const AccessState& state, const AttachEvent& 
   if (requested.is_name_holder && event.plain_name != state.volume_name)
     return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", event.plain_name);
   AttachmentList attachments = state.attachments;
+  const auto is_same_use = [&](const Attachment& attachment) {
+    return !requested.is_manual() && attachment.process == requested.process &&
+           attachment.is_read_only == requested.is_read_only;
+  };
   auto entry = std::ranges::find_if(attachments, [&](const Attachment& attachment) {
-    return attachment.id == requested.id || (!requested.is_manual() && attachment.process == requested.process);
+    return attachment.id == requested.id || is_same_use(attachment);
   });
   if (entry == attachments.end()) {
     ECVOL_RETURN_IF_ERROR(check_new_attachment(state, event));
     entry = attachments.insert(entry, requested);
   } else if (requested.is_manual() && entry->is_manual() && entry->is_active()) {
     entry->addresses = requested.addresses;
-  } else if (!requested.is_manual() && entry->process == requested.process) {
+  } else if (is_same_use(*entry)) {
     entry->is_name_holder |= requested.is_name_holder;
   } else {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -127,6 +139,7 @@ Result<AccessEffects> handle_event(const AccessState& state, const AttachEvent& 
 Result<AccessEffects> handle_event(AccessState& state, const EvictEvent& event) {
   AccessEffects effects{.proposed_attachments = state.attachments};
   for (Attachment& attachment : *effects.proposed_attachments) {
+    if (attachment.is_read_only) continue;
     if (event.attachment_ids && std::ranges::count(*event.attachment_ids, attachment.id) == 0) continue;
     attachment.state = AttachmentState::kRevoked;
     effects.selected_attachments.push_back(attachment);
@@ -152,9 +165,8 @@ Result<AccessEffects> handle_event(AccessState& state, const HandshakeEvent& eve
   AccessEffects effects;
   AccessConnection connection = event.connection;
   connection.is_writer = false;
-  // A reader needs no attachment, whatever label its export name has.
-  if (connection.is_read_only && find_attachment(state.attachments, connection.attachment_id) == nullptr)
-    connection.attachment_id.clear();
+  // A read-only connection needs no attachment, whatever label its export name has.
+  if (connection.is_read_only && find_writer_attachment(state, connection) == nullptr) connection.attachment_id.clear();
   if (!connection.attachment_id.empty()) {
     ECVOL_RETURN_IF_ERROR(check_attachment(state, connection));
     close_connections(state, effects, [&](const AccessConnection& other) {
@@ -177,7 +189,7 @@ Result<AccessEffects> handle_event(AccessState& state, const FirstWriteEvent& ev
     AttachmentList attachments = state.attachments;
     for (Attachment& attachment : attachments) {
       if (attachment.id == connection.attachment_id) break;
-      attachment.state = AttachmentState::kRevoked;
+      if (!attachment.is_read_only) attachment.state = AttachmentState::kRevoked;
     }
     if (attachments != state.attachments) return AccessEffects{.proposed_attachments = std::move(attachments)};
     ECVOL_CHECK(std::ranges::none_of(state.connections, [&](const auto& other) {

@@ -17,7 +17,7 @@
 
 namespace ecvol {
 
-inline constexpr size_t kMaxAttachmentCount = 16;
+inline constexpr size_t kMaxAttachmentCount = 16;  // Without the read-only ones.
 
 struct AccessConnection {
   std::string attachment_id;  // Empty for a direct connection.
@@ -40,13 +40,14 @@ struct LoadEvent {
   AttachmentList attachments;
 };
 // A process asks for an attachment, or the operator for a manual one. An existing entry keeps its id.
+// A process can have a read-only entry and another one.
 struct AttachEvent {
   Attachment attachment;
   bool is_incoming = false;  // The process is the destination of a live migration.
   std::string plain_name{};  // The name by which the process asks for the volume, unless it gives an identity (V6).
 };
 struct EvictEvent {
-  // Without ids, it applies to all attachments and to the direct connections that may write.
+  // Without ids, it applies to all attachments and direct connections that may write.
   std::optional<std::vector<std::string>> attachment_ids;
 };
 struct DetachEvent {

@@ -55,6 +55,7 @@ Status run_volume_attach(const CommandContext& context, const Json& arguments) {
 std::string format_attachment(const Json& attachment) {
   const auto get_text = [&](const char* key) { return attachment.at(key).get<std::string>(); };
   if (attachment.at("is_manual")) return fmt::format("{} (manual, from {})", get_text("id"), get_text("host"));
+  if (attachment.at("pid").is_null()) return get_text("id");
   return fmt::format("{} (process {} on host {}{})", get_text("id"), attachment.at("pid").dump(), get_text("host"),
                      attachment.at("guest").is_null() ? "" : ", guest " + get_text("guest"));
 }

@@ -70,7 +70,8 @@ std::string format_volume(const Json& volume) {
         {"identity:", identity.at("name").get<std::string>() + (identity.at("is_read_only") ? " (read-only)" : "")});
   }
   for (const Json& attachment : volume.at("attachments")) {
-    const char* const activity = attachment.at("is_connected") ? ", connected" : ", not connected";
+    const char* activity = ", read-only";
+    if (!attachment.at("is_read_only")) activity = attachment.at("is_connected") ? ", connected" : ", not connected";
     rows.push_back(
         {"attachment:", format_attachment(attachment) + (attachment.at("state") == "active" ? activity : ", revoked")});
   }

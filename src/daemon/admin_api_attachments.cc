@@ -25,9 +25,10 @@ Json describe_attachment(const Attachment& attachment) {
   return {{"id", attachment.id},
           {"state", attachment.is_active() ? "active" : "revoked"},
           {"is_manual", attachment.is_manual()},
+          {"is_read_only", attachment.is_read_only},
           {"host", attachment.format_host()},
           {"machine_id", encode_text(attachment.process.machine_id)},
-          {"pid", attachment.is_manual() ? Json() : Json(attachment.process.pid)},
+          {"pid", attachment.process == AttachedProcess() ? Json() : Json(attachment.process.pid)},
           {"guest", encode_text(attachment.guest)}};
 }
 

@@ -61,7 +61,7 @@ Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
   std::set<std::string> hosts;
   for (const Attachment& attachment : volume.attachments) {
     attachments.push_back(describe_attachment(attachment));
-    if (attachment.is_active()) hosts.insert(attachment.format_host());
+    if (attachment.is_active_writer()) hosts.insert(attachment.format_host());
   }
   Json document = volume;
   document.update({{"identity", volume.identity},
@@ -108,7 +108,7 @@ Task<Status> set_volume(ExportProvider& provider, Controller& controller, std::s
     }
     const size_t previous_length = get_identities_length(info.attributes);
     for (const auto& [key, value] : settings) info.attributes[key] = value;
-    const size_t active_count = std::ranges::count_if(info.attachments, &Attachment::is_active);
+    const size_t active_count = std::ranges::count_if(info.attachments, &Attachment::is_active_writer);
     if (was_shared && policy->get_volume_policy(info.name, info.attributes).is_single_writer && active_count > 1) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume {0} has {1} active attachments; stop all but one of the clients that `ecvol volume "
@@ -201,6 +201,8 @@ Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
                    {"identities", describe_identities(*access, *volume)},
                    {"connections", describe_connections(connections)}});
   for (Json& attachment : document["attachments"]) {
+    attachment["is_connected"] = nullptr;
+    if (attachment["is_read_only"]) continue;
     attachment["is_connected"] = std::ranges::any_of(connections, [&](const VolumeConnection& connection) {
       return attachment["id"] == connection.access.attachment_id;
     });

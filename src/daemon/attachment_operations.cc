@@ -14,10 +14,11 @@ using AttachmentEntries = std::vector<nbd::AttachmentEntry>;
 
 constexpr size_t kMaxAddressCount = 4;
 
-std::string generate_attachment_id() {
+// The id of a reader gives no right, and is short so that a volume can list many.
+std::string generate_attachment_id(bool is_read_only) {
   uint64_t bits = 0;
   Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&bits), sizeof(bits)});
-  return fmt::format("{:016x}", bits);
+  return is_read_only ? fmt::format("{:08x}", static_cast<uint32_t>(bits)) : fmt::format("{:016x}", bits);
 }
 
 // In the form in which the NBD server reports a peer.
@@ -37,34 +38,47 @@ bool is_of_host(const Attachment& attachment, const nbd::HostIdentity& host) {
 nbd::AttachmentEntry make_entry(const VolumeInfo& volume, const Attachment& attachment) {
   const AttachedProcess& process = attachment.process;
   return {.volume = format_export_name({.name = volume.name, .identity = volume.identity}),
-          .id = attachment.id,
+          .id = attachment.is_unlisted_readers() ? std::string(nbd::kReadOnlyAttachmentId) : attachment.id,
           .process = {process.boot_id, process.pid, process.start_time},
           .guest = attachment.guest,
-          .is_revoked = !attachment.is_active()};
+          .is_revoked = !attachment.is_active(),
+          .is_read_only = attachment.is_read_only};
+}
+
+bool has_detach_right(const AccessPolicy& policy, const NbdClientInfo& client, const VolumeInfo& volume,
+                      const Attachment& attachment) {
+  return attachment.is_read_only ? policy.authorize_client(client, volume.name, volume.attributes).ok()
+                                 : policy.has_write_right(client, volume.name, volume.attributes);
 }
 
 Task<Result<AttachmentEntries>> attach_process(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
                                                nbd::AttachmentRequest request) {
   const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  AttachEvent event{.attachment = {.id = std::string(nbd::kReadOnlyAttachmentId),
+  const bool is_read_only = request.is_read_only || volume->properties.is_read_only;
+  AttachEvent event{.attachment = {.id = generate_attachment_id(is_read_only),
                                    .process = {request.host.name, request.host.machine_id, request.process.boot_id,
                                                request.process.pid, request.process.start_time},
-                                   .guest = request.guest},
+                                   .guest = is_read_only ? "" : request.guest,
+                                   .is_read_only = is_read_only},
                     .is_incoming = request.is_incoming};
   if (is_plain_name(export_name, volume->info.identity)) {
     ECVOL_CO_RETURN_IF_ERROR(check_name_use(volume->info, event.attachment.process.format_client_name()));
     event.plain_name = export_name.name;
   }
   // A process keeps its entry when the volume becomes read-only, so that a revocation still applies to it.
-  const AttachmentList& attachments = volume->info.attachments;
-  if (request.is_read_only || volume->properties.is_read_only) {
-    const auto entry = std::ranges::find(attachments, event.attachment.process, &Attachment::process);
-    const bool has_entry = !request.is_read_only && entry != attachments.end();
-    co_return AttachmentEntries{make_entry(volume->info, has_entry ? *entry : event.attachment)};
+  if (is_read_only && !request.is_read_only) {
+    for (const Attachment& attachment : volume->info.attachments) {
+      if (attachment.process == event.attachment.process && !attachment.is_read_only)
+        co_return AttachmentEntries{make_entry(volume->info, attachment)};
+    }
   }
-  event.attachment.id = generate_attachment_id();
-  const Result<AccessEffects> effects = co_await volume->volume->get_access().change_attachments(std::move(event));
+  VolumeAccess& access = volume->volume->get_access();
+  Result<AccessEffects> effects = co_await access.change_attachments(event);
+  if (is_read_only && absl::IsResourceExhausted(effects.status())) {
+    event.attachment = {.id = kUnlistedReadersId, .is_read_only = true};
+    effects = co_await access.change_attachments(event);
+  }
   ECVOL_CO_RETURN_IF_ERROR(effects.status());
   co_return AttachmentEntries{make_entry(volume->info, effects->selected_attachments.front())};
 }
@@ -74,9 +88,9 @@ Task<Status> detach_process(ExportProvider& provider, NbdClientInfo client, Expo
   const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
   const VolumeInfo& info = volume->info;
-  if (!provider.get_policy()->has_write_right(client, info.name, info.attributes))
-    co_return make_error(ErrorCode::kPermissionDenied, "the client has no right to write volume {}", info.name);
   const auto attachment = std::ranges::find(info.attachments, request.id, &Attachment::id);
+  if (attachment != info.attachments.end() && !has_detach_right(*provider.get_policy(), client, info, *attachment))
+    co_return make_error(ErrorCode::kPermissionDenied, "the client has no right to write volume {}", info.name);
   if (attachment != info.attachments.end() && !is_of_host(*attachment, request.host)) {
     co_return make_error(ErrorCode::kFailedPrecondition, "host {} with machine id {} cannot detach {} from volume {}",
                          request.host.name, request.host.machine_id, attachment->format_holder(), info.name);
@@ -94,7 +108,7 @@ Task<Result<AttachmentEntries>> list_host_entries(ExportProvider& provider, NbdC
   AttachmentEntries entries;
   for (const VolumeInfo& volume : *volumes) {
     for (const Attachment& attachment : volume.attachments) {
-      if (is_of_host(attachment, host) && policy->has_write_right(client, volume.name, volume.attributes))
+      if (is_of_host(attachment, host) && has_detach_right(*policy, client, volume, attachment))
         entries.push_back(make_entry(volume, attachment));
     }
   }
@@ -182,7 +196,7 @@ Task<Result<AttachmentEntries>> run_agent_request(ExportProvider& provider, NbdC
 Task<Result<VolumeAttachment>> attach_manually(ExportProvider& provider, std::string volume_name, std::string label,
                                                std::string addresses) {
   ECVOL_CO_RETURN_IF_ERROR(check_attachment_id(label));
-  if (label == nbd::kReadOnlyAttachmentId)
+  if (label == nbd::kReadOnlyAttachmentId || label == kUnlistedReadersId)
     co_return make_error(ErrorCode::kInvalidArgument, "the label '{}' is reserved for read-only exports", label);
   AttachEvent event{.attachment = {.id = std::move(label)}};
   const std::vector<std::string> address_texts = absl::StrSplit(addresses, ',');
@@ -214,7 +228,8 @@ Task<Result<EndedAttachments>> end_attachments(ExportProvider& provider, Attachm
   ECVOL_CO_RETURN_IF_ERROR(co_await end_volume_attachments(provider, volume_name, attachment_ids, end, result));
   // The operator would take a misspelled id for an eviction.
   if (end == AttachmentEnd::kEvict && selector.attachment_id && result.attachments.empty())
-    co_return make_error(ErrorCode::kNotFound, "volume {} has no attachment {}", volume_name, *selector.attachment_id);
+    co_return make_error(ErrorCode::kNotFound, "volume {} has no attachment {} that may write", volume_name,
+                         *selector.attachment_id);
   co_return result;
 }
 

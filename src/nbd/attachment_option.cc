@@ -9,7 +9,7 @@ namespace ecvol::nbd {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostIdentity, name, machine_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIdentity, boot_id, pid, start_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentEntry, volume, id, process, guest, is_revoked)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentEntry, volume, id, process, guest, is_revoked, is_read_only)
 
 namespace {
 

@@ -26,7 +26,7 @@ inline constexpr Command kCommandProbeAnswer{0x4543};
 // The answer follows the requests in transit, so the server must read past a waiting write. At most this many bytes lie
 // between the end of an unanswered write and the answer.
 inline constexpr uint64_t kMaxBytesBeforeProbeAnswer = 16 * kMiB;
-// The id under which a client reads a volume without an attachment.
+// Ends the name of a read-only export. As the id of an AttachmentEntry, it is a reader without an entry of its own.
 inline constexpr std::string_view kReadOnlyAttachmentId = "ro";
 // Of a host name, a machine id, a boot id and a guest. They consist of printable ASCII characters other than space.
 inline constexpr size_t kMaxAttachmentFieldLength = 64;
@@ -54,9 +54,9 @@ struct ProcessIdentity {
 };
 
 enum class AttachmentOperation : uint8_t {
-  kAttach,  // Returns one entry. Its id is kReadOnlyAttachmentId if the client may not or will not write.
+  kAttach,  // Returns one entry, which is read-only if the client may not or will not write.
   kDetach,  // Returns no entry. It also succeeds if the attachment or the volume is absent.
-  kList,    // Returns the entries of `host` in all volumes that the client may write.
+  kList,    // Returns the entries of `host` that the client may detach.
 };
 
 struct AttachmentRequest {
@@ -70,17 +70,18 @@ struct AttachmentRequest {
   ProcessIdentity process;
   std::string guest;          // QEMU's -uuid. Empty for any other process.
   bool is_incoming = false;   // The process is the destination of a live migration.
-  bool is_read_only = false;  // The request only resolves `volume`, and needs only the right to read it.
+  bool is_read_only = false;  // The process will not write, and needs only the right to read `volume`.
 };
 
 struct AttachmentEntry {
   bool operator==(const AttachmentEntry&) const = default;
 
-  std::string volume;  // NAME@IDENTITY. The export name is VOLUME+ID.
+  std::string volume;  // NAME@IDENTITY. The export name is VOLUME+ID, or VOLUME+ro if the entry is read-only.
   std::string id;
   ProcessIdentity process;
   std::string guest;
   bool is_revoked = false;
+  bool is_read_only = false;
 };
 
 // Fails with kInvalidArgument unless `value` has 1 to kMaxAttachmentFieldLength allowed characters.

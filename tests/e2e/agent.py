@@ -104,8 +104,8 @@ class Agent:
                  name: str = "default") -> None:
         directory.mkdir(exist_ok=True)
         self.directory, self.socket, self.log_path = directory, directory / f"{name}.sock", directory / f"{name}.log"
-        self.command = [str(word) for word in (*prefix, AGENT, "--listen", self.socket, "--host-name", directory.name,
-                                               *arguments)]
+        host_arguments = () if "--host-name" in arguments else ("--host-name", directory.name)
+        self.command = [str(word) for word in (*prefix, AGENT, "--listen", self.socket, *host_arguments, *arguments)]
         self.start_listener()
 
     def start_listener(self) -> None:

@@ -207,12 +207,19 @@ def read_attachment(reader):
         guest=read_packed_text, addresses=make_list_reader(FieldReader.read_bytes))
 
 
+def read_reader_host(reader):
+    """Returns the host's name, its machine id, its boot id, and its readers' ids, pids, start times and flags."""
+    return (reader.read_bytes(), read_packed_text(reader), read_packed_text(reader),
+            reader.read_list(lambda: (read_packed_text(reader), *reader.read_ints(3))))
+
+
 def read_extensions(reader):
-    """Reads the rest of a block of the volume table, and returns the attachments by volume id."""
+    """Reads the rest of a block of the volume table, and returns the writers and the readers' hosts by volume id."""
     attachments = {}
     while reader.tell() < len(reader.getvalue()) and (volume_id := reader.read_int()):
-        attachments[volume_id] = reader.read_record(
-            "attachments", attachments=make_list_reader(read_attachment)).attachments
+        extension = reader.read_record("attachments", "reader_hosts", attachments=make_list_reader(read_attachment),
+                                       reader_hosts=make_list_reader(read_reader_host))
+        attachments[volume_id] = extension.attachments + extension.reader_hosts
     return attachments
 
 

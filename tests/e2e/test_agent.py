@@ -72,17 +72,21 @@ def test_refusal_names_the_holder_and_the_command(cluster, agent, start_agent, s
     assert "no label" in run_program("qemu-img", "info", agent.get_uri("db+vm1"), expected_status=1).stderr
 
 
-def test_readers_need_no_attachment(cluster, agent, start_client):
+def test_readers_exclude_no_client(cluster, agent, start_client):
+    reader = start_client(agent.get_uri("db+ro"))
     holder = start_client(agent.get_uri("db"))
     holder.write_value(1)
-    reader = start_client(agent.get_uri("db+ro"))
     assert reader.read_values() == [1] and reader.evaluate("connections[-1].is_read_only()")
-    wait_for_holders(cluster, holder)
+    holder.connect(agent.get_uri("db+ro")).disconnect()
+    wait_for_holders(cluster, reader, holder)
+    holder.write_value(2)
+    cluster.run_admin("volume", "evict", "db")
     holder.kill()
+    wait_for_holders(cluster, reader)
+    assert reader.read_values() == [2]
+    assert f"{reader.process.pid} on host host1), read-only" in cluster.run_admin("volume", "show", "db").stdout
+    reader.disconnect()
     wait_for_holders(cluster)
-    cluster.run_admin("volume", "set", "db", "--read-only")
-    assert [start_client(agent.get_uri("db")).read_values() for _ in range(2)] == [[1], [1]]
-    assert list_attachments(cluster) == []
 
 
 def test_reader_does_not_reconnect_to_a_later_volume_of_its_name(cluster, agent, start_client):
@@ -94,17 +98,65 @@ def test_reader_does_not_reconnect_to_a_later_volume_of_its_name(cluster, agent,
     assert reader.read_values() == [1]
 
 
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an idle reader has no attachment and no connection"))])
-def test_read_only_volume_of_an_idle_guest_is_not_deleted(cluster, agent, start_client, is_restarted):
-    cluster.run_admin("volume", "set", "db", "--read-only")
-    guest = start_client(agent.get_uri("db"), *GUEST)
-    if is_restarted:
-        cluster.run_verb("restart", "controller")
-        cluster.wait_for_state("healthy")
-    if cluster.run_admin("volume", "delete", "db", expected_status=None).returncode == 0:
-        pytest.fail("the volume of a running guest was deleted")
-    assert guest.read_values() == [0]
+def test_reader_whose_worker_was_killed_reaches_no_later_volume_of_its_name(cluster, agent, start_client):
+    reader = start_client(agent.get_uri("db+ro"), *GUEST)
+    agent.signal_worker(reader.process.pid, signal.SIGKILL)
+    cluster.run_admin("volume", "rename", "db", "old")
+    cluster.create_volume("db", "8MiB")
+    with pytest.raises(NbdError):
+        reader.connect(agent.get_uri("db+ro"))
+    assert "earlier volume named db" in agent.log_path.read_text()
+
+
+@pytest.mark.parametrize("export_name, arguments", [("db", GUEST), ("db+ro", GUEST), ("db", ())])
+def test_idle_reader_keeps_its_volume_through_a_restart(cluster, agent, start_client, export_name, arguments):
+    if export_name == "db":
+        cluster.run_admin("volume", "set", "db", "--read-only")
+    reader = start_client(agent.get_uri(export_name), *arguments)
+    cluster.run_verb("restart", "controller")
+    cluster.wait_for_state("healthy")
+    refusal = cluster.run_admin("volume", "delete", "db", expected_status=1).stderr
+    assert f"process {reader.process.pid} on host host1" in refusal and "ecvol volume detach db" in refusal
+    assert reader.read_values() == [0]
+    reader.kill()
+    wait_for_holders(cluster)
+    cluster.run_admin("volume", "delete", "db")
+
+
+def test_reader_stays_attached_without_a_worker_until_it_has_ended(cluster, agent, start_client):
+    running_reader, ended_reader = (start_client(agent.get_uri("db+ro"), *GUEST) for _ in range(2))
+    agent.kill_listener()
+    for reader in (running_reader, ended_reader):
+        agent.signal_worker(reader.process.pid, signal.SIGKILL)
+    ended_reader.kill()
+    agent.start_listener()
+    wait_for_holders(cluster, running_reader)
+    cluster.run_admin("volume", "evict", "--host", "host1")
+    cluster.run_admin("volume", "delete", "db", expected_status=1)
+    cluster.run_admin("volume", "detach", "--host", "host1")
+    cluster.run_admin("volume", "delete", "db")
+
+
+def test_readers_beyond_the_list_keep_their_volume(cluster, start_agent, start_client):
+    """Each host's name takes 64 bytes, so that few processes fill the list."""
+    readers: list[ClientProcess] = []
+    while "unlisted-readers" not in [entry["id"] for entry in list_attachments(cluster)]:
+        assert len(readers) < 20
+        agent = start_agent(cluster, "--host-name", f"{len(readers):h>64}")
+        readers.append(start_client(agent.get_uri("db+ro"), *GUEST))
+    start_client(agent.get_uri("db")).kill()
+    for reader in readers[:-1]:
+        reader.kill()
+    wait_until(lambda: len(list_attachments(cluster)) == 1, "the end of the listed attachments")
+    cluster.run_verb("restart", "controller")
+    cluster.wait_for_state("healthy")
+    refusal = cluster.run_admin("volume", "delete", "db", expected_status=1).stderr
+    assert "ecvol volume detach db --attachment unlisted-readers" in refusal
+    assert "unlisted-readers, read-only" in cluster.run_admin("volume", "show", "db").stdout
+    assert readers[-1].read_values() == [0]
+    readers[-1].kill()
+    cluster.run_admin("volume", "detach", "db", "--attachment", "unlisted-readers")
+    wait_until(lambda: cluster.run_admin("volume", "delete", "db", expected_status=None).returncode == 0, "deletion")
 
 
 @pytest.mark.parametrize("arguments, end_connection, is_kept", [

@@ -201,3 +201,5 @@ def test_pre_shared_key_selects_the_identity(start_cluster, start_agent, start_c
     cluster.run_verb("kill", "controller0")
     writer.write_value(1, 0, 32 * MIB)
     assert reader.read_values(0, 32 * MIB) == [1]
+    reader.kill()
+    wait_until(lambda: ": detached " in bob.log_path.read_text(), "the detachment by an identity that may only read")

@@ -315,11 +315,15 @@ def test_documented_format_reads_attachments(start_cluster, start_agent, start_c
     cluster.run_admin("volume", "create", "db", "--size", "4KiB", "--shared")
     attach_manually(cluster, "vm1", "192.0.2.1,::1")
     cluster.run_admin("volume", "evict", "db")
-    start_client(start_agent(cluster).get_uri("db"), *GUEST)
-    expected = show_volume(cluster)["attachments"][1]
+    agent = start_agent(cluster)
+    start_client(agent.get_uri("db"), *GUEST).connect(agent.get_uri("db+ro"))
+    _, expected, expected_reader = show_volume(cluster)["attachments"]
     cluster.run_verb("stop", "controller0")
     reader = SetReader(read_images(cluster)[:3])
-    manual, guest = next(entry[-1] for index in itertools.count(1) for entry in reader.read_volume_entries(index))
+    manual, guest, reader_host = next(entry[-1] for index in itertools.count(1)
+                                      for entry in reader.read_volume_entries(index))
+    assert reader_host == (b"host1", guest.machine_id, guest.boot_id,
+                           [(expected_reader["id"], guest.pid, guest.start_time, 1)])
     assert (manual.id, manual.state, manual.addresses) == ("vm1", 2, [b"192.0.2.1", b"::1"])
     assert (guest.id, guest.state, guest.host_name, guest.machine_id, guest.pid, guest.guest, guest.is_name_holder) == (
         expected["id"], 1, b"host1", expected["machine_id"], expected["pid"], GUEST_UUID, 1)

@@ -282,6 +282,10 @@ Status Catalog::check_entry_size(const VolumeEntry& volume) const {
     return make_error(ErrorCode::kInvalidArgument, "the settings of volume {} take {} bytes, and the limit is {}",
                       quote_name(volume.name), size, kMaxVolumeAttributesSize);
   }
+  if (const size_t size = get_listed_readers_size(volume.attachments); size > kMaxListedReadersSize) {
+    return make_error(ErrorCode::kResourceExhausted, "the readers of volume {} take {} bytes, and the limit is {}",
+                      quote_name(volume.name), size, kMaxListedReadersSize);
+  }
   if (!store_.can_store_volume(volume)) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the volume table has no block with {} free bytes for volume {}; shorten the settings of "

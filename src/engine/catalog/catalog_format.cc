@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <functional>
 
 #include "base/archive.h"
 
@@ -105,17 +106,65 @@ struct StoredAttachment : Attachment {
   }
 };
 
+struct StoredReader {
+  static void visit_fields(auto& self, auto& archive) {
+    PackedText packed_id{self.id};
+    archive(packed_id, self.pid, self.start_time, self.is_name_holder);
+  }
+
+  std::string id;
+  uint32_t pid = 0;
+  uint64_t start_time = 0;
+  bool is_name_holder = false;
+};
+
+// A template has many readers on each host, so they share the host's fields.
+struct StoredReaderHost {
+  static void visit_fields(auto& self, auto& archive) {
+    PackedText packed_machine_id{self.machine_id};
+    PackedText packed_boot_id{self.boot_id};
+    archive(self.host_name, packed_machine_id, packed_boot_id, self.readers);
+  }
+
+  std::string host_name;
+  std::string machine_id;
+  std::string boot_id;
+  std::vector<StoredReader> readers{};
+};
+
+std::vector<StoredReaderHost> group_readers(const AttachmentList& attachments) {
+  std::vector<StoredReaderHost> hosts;
+  for (const Attachment& attachment : attachments) {
+    if (!attachment.is_read_only) continue;
+    const AttachedProcess& process = attachment.process;
+    auto host = std::ranges::find_if(hosts, [&](const StoredReaderHost& other) {
+      return other.host_name == process.host_name && other.machine_id == process.machine_id &&
+             other.boot_id == process.boot_id;
+    });
+    if (host == hosts.end()) host = hosts.insert(host, {process.host_name, process.machine_id, process.boot_id});
+    host->readers.push_back({attachment.id, process.pid, process.start_time, attachment.is_name_holder});
+  }
+  return hosts;
+}
+
 // Follows the entries of a table block, after its volume's id. Earlier format versions have only zeros there.
 struct EntryExtension {
-  static void visit_tagged_fields(auto& self, auto& archive) { archive.visit_required(1, self.attachments); }
+  static void visit_tagged_fields(auto& self, auto& archive) {
+    archive.visit_required(1, self.attachments);
+    archive.visit_required(2, self.reader_hosts);
+  }
 
-  std::vector<StoredAttachment> attachments;
+  std::vector<StoredAttachment> attachments;  // Those that may write.
+  std::vector<StoredReaderHost> reader_hosts;
 };
 
 void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
   if (entry.attachments.empty()) return;
   EntryExtension extension;
-  for (const Attachment& attachment : entry.attachments) extension.attachments.push_back({attachment});
+  for (const Attachment& attachment : entry.attachments) {
+    if (!attachment.is_read_only) extension.attachments.push_back({attachment});
+  }
+  extension.reader_hosts = group_readers(entry.attachments);
   encoder(entry.id, extension);
 }
 
@@ -133,6 +182,16 @@ bool decode_extensions(Decoder& decoder, VolumeTableBlock& entries) {
       if (attachment.id.empty() || (!attachment.is_active() && attachment.state != AttachmentState::kRevoked))
         return false;
       entry->attachments.push_back(attachment);
+    }
+    for (const StoredReaderHost& host : extension.reader_hosts) {
+      for (const StoredReader& reader : host.readers) {
+        if (reader.id.empty()) return false;
+        entry->attachments.push_back(
+            {.id = reader.id,
+             .process = {host.host_name, host.machine_id, host.boot_id, reader.pid, reader.start_time},
+             .is_name_holder = reader.is_name_holder,
+             .is_read_only = true});
+      }
     }
   }
   return decoder.is_ok();
@@ -261,6 +320,11 @@ size_t get_encoded_size(const VolumeEntry& entry) {
   encoder(to_stored(entry));
   encode_extension(entry, encoder);
   return encoder.get_bytes().size();
+}
+
+size_t get_listed_readers_size(AttachmentList attachments) {
+  std::erase_if(attachments, std::mem_fn(&Attachment::is_unlisted_readers));
+  return encode_value(group_readers(attachments)).size();
 }
 
 size_t get_remaining_size(const VolumeTableBlock& entries) {

@@ -14,6 +14,8 @@ namespace ecvol {
 
 inline constexpr size_t kMaxVolumeNameLength = 128;
 inline constexpr size_t kMaxVolumeAttributesSize = 3 * kKiB;
+// The rest of a block is for the volume's attributes and its other attachments.
+inline constexpr size_t kMaxListedReadersSize = 2 * kKiB;
 // What remains of a block after its block header: a magic, a checksum, a generation and the block's index.
 inline constexpr size_t kCatalogBodySize = kBlockSize - 28;
 
@@ -55,6 +57,8 @@ using CatalogBlock = std::variant<CatalogHeader, VolumeTableBlock, ExtentMapBloc
 
 size_t get_encoded_size(const VolumeAttributes& attributes);
 size_t get_encoded_size(const VolumeEntry& entry);
+// Of the read-only attachments other than kUnlistedReadersId.
+size_t get_listed_readers_size(AttachmentList attachments);
 // The bytes that are left for further entries.
 size_t get_remaining_size(const VolumeTableBlock& entries);
 

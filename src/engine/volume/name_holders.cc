@@ -15,7 +15,8 @@ constexpr char kNameHoldersAttribute[] = "name_holders";
 std::vector<std::string> list_all_holders(const VolumeAttributes& attributes, const AttachmentList& attachments) {
   std::vector<std::string> holders = list_name_holders(attributes);
   for (const Attachment& attachment : attachments) {
-    if (attachment.is_name_holder) holders.push_back(attachment.process.format_client_name());
+    if (!attachment.is_name_holder) continue;
+    holders.push_back(attachment.is_unlisted_readers() ? kAnyNameHolder : attachment.process.format_client_name());
   }
   return holders;
 }

@@ -134,6 +134,26 @@ TEST_F(AccessRuleCaseTest, RefusalsNameTheHolderAndTheCommand) {
               HasSubstr("`ecvol volume attach db --label vm1 --address 192.0.2.1`"));
 }
 
+TEST_F(AccessRuleCaseTest, ReadersExcludeNoWriterAndAreNeverRevoked) {
+  for (uint32_t pid = 1; pid <= 2 * kMaxAttachmentCount; ++pid) {
+    Attachment reader = make_attachment(pid, "");
+    reader.id = "reader" + reader.id;
+    reader.is_read_only = true;
+    ASSERT_TRUE(run_event(state, AttachEvent{reader}).ok());
+    reader.id = "repetition";
+    ASSERT_FALSE(run_event(state, AttachEvent{reader})->proposed_attachments);
+  }
+  const AttachmentList readers = state.attachments;
+  EXPECT_THAT(get_refusal(HandshakeEvent{1, {readers.front().id, "a"}}), HasSubstr("has no attachment"));
+  ASSERT_TRUE(run_event(state, HandshakeEvent{1, {"", "a"}}).ok() && run_event(state, FirstWriteEvent{1}).ok());
+  ASSERT_TRUE(run_event(state, CloseEvent{1}).ok() && run_event(state, AttachEvent{make_attachment(1, "guest")}).ok());
+  ASSERT_TRUE(run_event(state, AttachEvent{make_attachment(2, "guest"), /*is_incoming=*/true}).ok());
+  ASSERT_TRUE(run_event(state, HandshakeEvent{2, {"id2", "a"}}).ok() && run_event(state, FirstWriteEvent{2}).ok());
+  EXPECT_EQ(run_event(state, EvictEvent())->selected_attachments.size(), 2U);
+  ASSERT_TRUE(run_event(state, DetachEvent{{"id1", "id2"}}).ok());
+  EXPECT_TRUE(state.attachments == readers);
+}
+
 TEST_F(AccessRuleCaseTest, ProcessesWithoutAGuestNeverMigrate) {
   for (const Attachment& holder : {make_attachment(1, ""), make_manual_attachment("a")}) {
     state.attachments = {holder};

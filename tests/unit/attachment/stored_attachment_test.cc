@@ -29,8 +29,25 @@ TEST(StoredAttachmentTest, EveryFormOfTextRoundTrips) {
   }
 }
 
+TEST(StoredAttachmentTest, HundredReadersOnTenHostsFitAndRoundTrip) {
+  AttachmentList attachments = {{.id = "vm1", .addresses = {"::1"}}};
+  for (uint32_t index = 0; index < 100; ++index) {
+    attachments.push_back({.id = fmt::format("{:08x}", index),
+                           .process = {fmt::format("vm-host-{}", index / 10), "0123456789abcdef0123456789abcdef",
+                                       "6f9619ff-8b86-d011-b42d-00c04fc964ff", 2'000'000 + index, 200'000'000},
+                           .is_name_holder = index % 2 == 0,
+                           .is_read_only = true});
+  }
+  const size_t listed_size = get_listed_readers_size(attachments);
+  EXPECT_LE(listed_size, kMaxListedReadersSize);
+  attachments.push_back({.id = kUnlistedReadersId, .is_read_only = true});
+  EXPECT_EQ(get_listed_readers_size(attachments), listed_size);
+  EXPECT_TRUE(std::get<VolumeTableBlock>(encode_and_decode(attachments).value()).at(1).attachments == attachments);
+}
+
 TEST(StoredAttachmentTest, MalformedEntryIsRefused) {
   EXPECT_FALSE(encode_and_decode({{.id = ""}}));
+  EXPECT_FALSE(encode_and_decode({{.id = "", .is_read_only = true}}));
   EXPECT_FALSE(encode_and_decode({{.id = "vm1", .state = AttachmentState{3}}}));
 }
 
