@@ -178,7 +178,7 @@ void add_run_command(CLI::App& app) {
       ->excludes("--profile", "--disk-option");
   command
       .add_option("--emulator-threads", options->setup.emulator_thread_count,
-                  "Each takes one of the set's CPUs [6 of 26]")
+                  "Each takes one of the set's CPUs [8 of 26]")
       ->check(CLI::Range(1, 64))
       ->needs("--local-drives");
   add_generator_options(command, options->setup);

@@ -1,5 +1,5 @@
 # A library for LD_PRELOAD, which is not installed. It stands for the kernel and the drives, so no sanitizer instruments it.
-add_library(ecvol_nvme_emulator MODULE emulated_drive.cc emulator_thread.cc interposition.cc)
+add_library(ecvol_nvme_emulator MODULE emulated_drive.cc emulator_thread.cc interposition.cc media_copy.cc)
 set_target_properties(ecvol_nvme_emulator PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
                                                      CXX_VISIBILITY_PRESET hidden)
 target_include_directories(ecvol_nvme_emulator PRIVATE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src)

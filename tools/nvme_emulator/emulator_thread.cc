@@ -2,13 +2,16 @@
 
 #include <liburing.h>
 
+#include <algorithm>
+#include <cstring>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <queue>
 #include <sstream>
 #include <thread>
 
-#include "tools/disk_server/copy_past_cache.h"
+#include "tools/nvme_emulator/media_copy.h"
 
 namespace ecvol {
 namespace {
@@ -17,6 +20,8 @@ constexpr uint32_t kRingEntryCount = 1024;
 // A command of this size is large, and a thread polls after transferring as much.
 constexpr uint64_t kBatchSize = 64 * kKiB;
 constexpr size_t kMaxUrgentSubmissionLength = 16;
+// The CPU time of the block layer, the NVMe driver and the interrupt, which an emulated command bypasses.
+constexpr Duration kCommandCpuTime = 2us;
 constexpr Duration kMaxLateness = 100us;
 constexpr Duration kPollDuration = 20ms;
 constexpr Duration kSleepDuration = 50us;
@@ -43,15 +48,29 @@ void configure_current_thread(const std::vector<int>& cpus) {
   check_system_call(sched_setaffinity(0, sizeof(mask), &mask) == 0, "sched_setaffinity");
 }
 
-// A read leaves its buffer in no cache, as DMA does on a processor without direct cache access.
 void transfer_bytes(const EmulatedCommand& command) {
   const iovec single_vector{command.buffer, command.length};
   uint8_t* media = command.drive->content.data() + command.offset;
   for (const iovec& vector : command.vectors.empty() ? std::span(&single_vector, 1) : std::span(command.vectors)) {
     auto* const buffer = static_cast<uint8_t*>(vector.iov_base);
-    copy_past_cache(command.is_write ? media : buffer, {command.is_write ? buffer : media, vector.iov_len});
+    copy_like_dma(command.is_write ? media : buffer, {command.is_write ? buffer : media, vector.iov_len});
     media += vector.iov_len;
   }
+}
+
+// Starts to load the first bytes that transfer_bytes() will read.
+void prefetch_source(const EmulatedCommand& command) {
+  if (!command.vectors.empty()) return;
+  prefetch_for_copy(command.is_write ? static_cast<const uint8_t*>(command.buffer)
+                                     : command.drive->content.data() + command.offset);
+}
+
+// Puts the command on its drive's timeline, and sets `command.time` to the time of its completion.
+void occupy_drive(EmulatedCommand& command) {
+  const OperationLimits& limits = command.is_write ? kNvmeWrite : kNvmeRead;
+  EmulatedDriveState& state = *command.drive->state;
+  command.time = occupy_timeline(state.busy_until, command.time, limits.get_occupancy(command.length)) + limits.latency;
+  state.command_count.fetch_add(1, std::memory_order_relaxed);
 }
 
 // A futex would add system calls to the controller's threads.
@@ -68,8 +87,36 @@ class SpinLock {
   std::atomic_flag flag_;
 };
 
+// Large commands that are on their drives' timelines. Any thread without a small command takes the next one, so a busy
+// thread delays none of them.
+class SharedCommandQueue {
+ public:
+  void add_commands(std::span<EmulatedCommand> commands) {
+    const std::lock_guard lock(lock_);
+    std::ranges::move(commands, std::back_inserter(commands_));
+    has_commands_.store(!commands_.empty(), std::memory_order_relaxed);
+  }
+
+  std::optional<EmulatedCommand> take_command() {
+    if (!has_commands_.load(std::memory_order_relaxed)) return std::nullopt;
+    const std::lock_guard lock(lock_);
+    if (commands_.empty()) return std::nullopt;
+    EmulatedCommand command = std::move(commands_.front());
+    commands_.pop_front();
+    if (commands_.empty()) has_commands_.store(false, std::memory_order_relaxed);
+    return command;
+  }
+
+ private:
+  SpinLock lock_;
+  std::deque<EmulatedCommand> commands_;
+  alignas(64) std::atomic<bool> has_commands_ = false;
+};
+
 class EmulatorThread {
  public:
+  explicit EmulatorThread(SharedCommandQueue& large_commands) : large_commands_(large_commands) {}
+
   void add_commands(std::span<EmulatedCommand> commands) {
     const std::lock_guard lock(inbox_lock_);
     std::ranges::move(commands, std::back_inserter(inbox_));
@@ -84,7 +131,7 @@ class EmulatorThread {
       receive_commands();
       release_throttled_commands();
       const bool has_transferred =
-          transfer_batch(urgent_commands_) || transfer_batch(small_commands_) || transfer_batch(large_commands_);
+          transfer_batch(urgent_commands_) || transfer_batch(small_commands_) || transfer_large_command();
       if (!completions_.empty()) active_time = read_clock();
       post_completions();
       if (has_transferred) continue;
@@ -134,28 +181,35 @@ class EmulatorThread {
 
   // Moves from `command`.
   void schedule_command(EmulatedCommand& command) {
-    const OperationLimits& limits = command.is_write ? kNvmeWrite : kNvmeRead;
-    EmulatedDriveState& state = *command.drive->state;
-    command.time =
-        occupy_timeline(state.busy_until, command.time, limits.get_occupancy(command.length)) + limits.latency;
-    state.command_count.fetch_add(1, std::memory_order_relaxed);
-    auto& commands = command.length < kBatchSize ? small_commands_ : large_commands_;
-    (command.is_urgent ? urgent_commands_ : commands).push_back(std::move(command));
+    occupy_drive(command);
+    if (command.length >= kBatchSize) return large_commands_.add_commands({&command, 1});
+    (command.is_urgent ? urgent_commands_ : small_commands_).push_back(std::move(command));
+  }
+
+  void transfer_command(const EmulatedCommand& command) {
+    transfer_bytes(command);
+    completions_.push(
+        {command.time, command.drive->state.get(), command.ring_descriptor, command.length, command.user_data});
   }
 
   bool transfer_batch(std::deque<EmulatedCommand>& commands) {
     uint64_t byte_count = 0;
     for (; !commands.empty() && byte_count < kBatchSize; commands.pop_front()) {
-      const EmulatedCommand& command = commands.front();
-      transfer_bytes(command);
-      byte_count += command.length;
-      completions_.push(
-          {command.time, command.drive->state.get(), command.ring_descriptor, command.length, command.user_data});
+      if (commands.size() > 1) prefetch_source(commands[1]);
+      transfer_command(commands.front());
+      byte_count += commands.front().length;
     }
     return byte_count != 0;
   }
 
+  bool transfer_large_command() {
+    const std::optional<EmulatedCommand> command = large_commands_.take_command();
+    if (command) transfer_command(*command);
+    return command.has_value();
+  }
+
   void post_completions() {
+    finish_copies();
     const TimePoint now = read_clock();
     for (; !completions_.empty() && completions_.top().time <= now && io_uring_sq_space_left(&ring_) != 0;
          completions_.pop()) {
@@ -182,35 +236,39 @@ class EmulatorThread {
   // In the order of priority, because the timeline already holds a command's wait behind others of the same drive.
   std::deque<EmulatedCommand> urgent_commands_;
   std::deque<EmulatedCommand> small_commands_;
-  std::deque<EmulatedCommand> large_commands_;
+  SharedCommandQueue& large_commands_;
   std::priority_queue<Completion, std::vector<Completion>, std::greater<>> completions_;
 };
 
 // The threads run until the process ends.
-std::vector<EmulatorThread*> start_threads() {
+std::vector<EmulatorThread*> start_threads(SharedCommandQueue& large_commands) {
   std::vector<EmulatorThread*> threads;
   for (const int cpu : list_emulator_cpus())
-    std::thread(&EmulatorThread::serve_commands, threads.emplace_back(new EmulatorThread), cpu).detach();
+    std::thread(&EmulatorThread::serve_commands, threads.emplace_back(new EmulatorThread(large_commands)), cpu)
+        .detach();
   return threads;
 }
 
 }  // namespace
 
 void start_emulated_commands(std::vector<EmulatedCommand>& commands) {
-  static const std::vector<EmulatorThread*> threads = start_threads();
-  thread_local size_t batch_count = gettid();
-  const TimePoint now = read_clock();
-  for (auto command = commands.begin(); command != commands.end();) {
-    const auto first = command;
-    for (uint64_t byte_count = 0; command != commands.end() && byte_count < kBatchSize; ++command) {
-      command->time = now;
-      command->is_urgent = commands.size() <= kMaxUrgentSubmissionLength && command->length < kBatchSize;
-      byte_count += command->length;
-    }
-    // Threads that post many completions to one ring would contend for its locks in the kernel.
-    const size_t thread_index = first->length < kBatchSize ? sched_getcpu() : batch_count++;
-    threads[thread_index % threads.size()]->add_commands({first, command});
+  static SharedCommandQueue& large_commands = *new SharedCommandQueue;
+  static const std::vector<EmulatorThread*> threads = start_threads(large_commands);
+  const TimePoint arrival_time = read_clock() + std::ssize(commands) * kCommandCpuTime;
+  while (read_clock() < arrival_time) continue;
+  for (EmulatedCommand& command : commands) {
+    command.time = arrival_time;
+    command.is_urgent = commands.size() <= kMaxUrgentSubmissionLength;
   }
+  const auto shared_commands = std::ranges::partition(commands, [](const EmulatedCommand& command) {
+    return command.length < kBatchSize || command.drive->state->throttle.get_rate() != 0;
+  });
+  if (shared_commands.size() != commands.size()) {
+    // Threads that post many completions to one ring would contend for its locks in the kernel.
+    threads[sched_getcpu() % threads.size()]->add_commands({commands.begin(), shared_commands.begin()});
+  }
+  std::ranges::for_each(shared_commands, occupy_drive);
+  if (!shared_commands.empty()) large_commands.add_commands(shared_commands);
   commands.clear();
 }
 

@@ -20,10 +20,10 @@ struct EmulatedCommand {
   int ring_descriptor = -1;
   uint64_t user_data = 0;
   TimePoint time;          // Of the submission, and later of the completion.
-  bool is_urgent = false;  // It is small, and was submitted with few others.
+  bool is_urgent = false;  // It was submitted with few others.
 };
 
-// Thread-safe. Takes the commands, and leaves the vector empty.
+// Thread-safe. Takes the commands, and leaves the vector empty. It spends the CPU time that the kernel would.
 void start_emulated_commands(std::vector<EmulatedCommand>& commands);
 // Blocks until the range is zero. The calling thread becomes an emulator thread by name and affinity.
 void zero_emulated_range(const EmulatedDrive& drive, uint64_t offset, uint64_t length);
