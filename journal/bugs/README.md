@@ -2,7 +2,7 @@
 
 This directory has one file for each bug that was found: who found it, how it showed, its cause, the fix or the attempts, and its tests.
 
-The table lists the bugs that are open, in the order of the README's [known issues](../../README.md#known-issues). Each has a strict expected failure, which fails once the bug is fixed.
+The table lists the bugs that are open, in the order of the [known issues](../../docs/known-issues.md). Each has a strict expected failure, which fails once the bug is fixed.
 `Suite.Name` is in `tests/simulator` and uses `expect_known_bug`. `test_*` is in `tests/e2e` and has an `xfail` mark. A test shows one sequence, and not every condition of its entry.
 
 | Known issue and its file | Expected failures |
