@@ -79,9 +79,21 @@ Result<uint64_t> parse_rate(std::string_view text) {
                     text);
 }
 
+Result<uint64_t> parse_rate_limit(std::string_view text) {
+  Result<uint64_t> rate = parse_rate(text);
+  if (!rate.ok() || *rate == 0 || *rate >= kMinRateWithoutUnit || std::ranges::any_of(text, absl::ascii_isalpha))
+    return rate;
+  return make_error(ErrorCode::kInvalidArgument, "rate '{0}' needs a unit, such as {1}MB/s or {1}B/s", text, *rate);
+}
+
 Result<Duration> parse_duration(std::string_view text) {
   std::string normalized = absl::StrReplaceAll(normalize_text(text), {{" ", ""}, {"min", "m"}, {"µ", "u"}});
   if (!normalized.empty() && absl::ascii_isdigit(normalized.back())) normalized += 's';
+  uint32_t day_count = 0;
+  if (const size_t index = normalized.find('d');
+      index != std::string::npos && absl::SimpleAtoi(normalized.substr(0, index), &day_count)) {
+    normalized = fmt::format("{}h{}", uint64_t{24} * day_count, normalized.substr(index + 1));
+  }
   absl::Duration duration;
   if (!absl::ParseDuration(normalized, &duration) || duration < absl::ZeroDuration() ||
       duration > absl::Hours(24 * 365 * 10)) {

@@ -16,7 +16,11 @@ Result<uint64_t> parse_count(std::string_view text);
 Result<uint64_t> parse_size(std::string_view text);
 // Accepts a size, which may end in "/s". Units of bits are refused.
 Result<uint64_t> parse_rate(std::string_view text);
-// Accepts seconds, or numbers with the units us, ms, s, m and h.
+inline constexpr uint64_t kMinRateWithoutUnit = 65536;
+// The same, but it refuses a smaller number without a unit, except 0. That probably means MB/s, and would stall the
+// set.
+Result<uint64_t> parse_rate_limit(std::string_view text);
+// Accepts seconds, or numbers with the units us, ms, s, m and h, which whole days (d) may precede.
 Result<Duration> parse_duration(std::string_view text);
 // For a value that is usually below a second. It refuses a number of 1 or more without a unit, which may mean ms.
 Result<Duration> parse_short_duration(std::string_view text);

@@ -1,23 +1,10 @@
 #include "cli/command.h"
 
-#include <absl/strings/ascii.h>
-
 #include "admin/default_socket.h"
 #include "base/units.h"
 #include "command_line/parsed_option.h"
 
 namespace ecvol {
-namespace {
-
-// Whoever types a small number without a unit means MB/s or the like, and would stall the set.
-Result<uint64_t> parse_rate_argument(std::string_view text) {
-  constexpr uint64_t kMinPlainRate = 64 * 1024;
-  Result<uint64_t> rate = parse_rate(text);
-  if (!rate.ok() || *rate == 0 || *rate >= kMinPlainRate || std::ranges::any_of(text, absl::ascii_isalpha)) return rate;
-  return make_error(ErrorCode::kInvalidArgument, "rate '{0}' needs a unit, such as {1}MB/s or {1}B/s", text, *rate);
-}
-
-}  // namespace
 
 void CommandContext::print_result(const Json& document, const std::string& text) const {
   const std::string output = is_json ? format_json(document, 2) + "\n" : text + (text.empty() ? "" : "\n");
@@ -119,7 +106,7 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::fu
 
 CLI::Option* add_rate_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,
                              const std::string& description) {
-  return add_parsed_option(command, name, parse_rate_argument, std::move(store_value), description)->type_name("RATE");
+  return add_parsed_option(command, name, parse_rate_limit, std::move(store_value), description)->type_name("RATE");
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, std::function<void(Duration)> store_value,

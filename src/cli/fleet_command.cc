@@ -26,6 +26,8 @@ struct FleetOptions {
 Status read_endpoints(const std::string& path, std::vector<std::string>& endpoints) {
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
+    if (const size_t index = std::min(line.find(" #"), line.find("\t#")); index != std::string::npos)
+      line.resize(index);
     const absl::string_view endpoint = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
     if (!endpoint.empty() && endpoint.front() != '#') endpoints.emplace_back(endpoint);
   }

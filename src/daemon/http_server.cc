@@ -1,7 +1,7 @@
 #include "daemon/http_server.h"
 
 #include <absl/strings/match.h>
-#include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "daemon/http_stream.h"
+#include "io/connection_log.h"
 
 namespace ecvol {
 namespace {
@@ -19,16 +20,15 @@ constexpr size_t kMaxRequestBodySize = 64 * kKiB;
 constexpr size_t kMaxRequestHeaderSize = 16 * kKiB;
 
 // Starts a thread only when all others are busy, and keeps it until shutdown(). A thread's start and exit change the
-// address space, which interrupts the pinned threads with TLB shootdowns. cpp-httplib calls it from the accepting
-// thread only.
-class ConnectionThreadPool final : public httplib::TaskQueue {
+// address space, which interrupts the pinned threads with TLB shootdowns. Only the accepting thread calls it.
+class ConnectionThreadPool {
  public:
   ConnectionThreadPool(size_t max_thread_count, int thread_needed_event)
       : max_thread_count_(max_thread_count), thread_needed_event_(thread_needed_event) {
     start_thread();
   }
 
-  void enqueue(std::function<void()> serve_connection) override {
+  void enqueue(std::function<void()> serve_connection) {
     std::unique_lock lock(mutex_);
     if (connection_count_ == threads_.size() && threads_.size() < max_thread_count_) {
       try {
@@ -48,7 +48,7 @@ class ConnectionThreadPool final : public httplib::TaskQueue {
     connection_queued_.notify_one();
   }
 
-  void shutdown() override {
+  void shutdown() {
     eventfd_write(thread_needed_event_, 1);
     {
       const std::scoped_lock lock(mutex_);
@@ -115,9 +115,16 @@ int get_http_status(ErrorCode code) {
 
 }  // namespace
 
-HttpServer::HttpServer(size_t max_connection_count) : thread_needed_event_(eventfd(0, EFD_CLOEXEC)) {
-  ECVOL_CHECK(thread_needed_event_);
-  new_task_queue = [=, this] { return new ConnectionThreadPool(max_connection_count, thread_needed_event_.get()); };
+HttpServer::HttpServer(size_t max_connection_count)
+    : max_connection_count_(max_connection_count),
+      thread_needed_event_(eventfd(0, EFD_CLOEXEC)),
+      stop_event_(eventfd(0, EFD_CLOEXEC)) {
+  ECVOL_CHECK(thread_needed_event_ && stop_event_);
+  set_error_handler([](const httplib::Request& request, httplib::Response& response) {
+    if (response.status != 404 || !response.body.empty()) return;
+    set_json_response(response,
+                      make_error(ErrorCode::kNotFound, "no route for {} {:.100}", request.method, request.path));
+  });
   set_payload_max_length(kMaxRequestBodySize);
   // cpp-httplib decompresses a body without a limit.
   set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
@@ -130,23 +137,37 @@ HttpServer::HttpServer(size_t max_connection_count) : thread_needed_event_(event
 
 HttpServer::~HttpServer() {
   if (!acceptor_.joinable()) return;
-  stop();
+  eventfd_write(stop_event_.get(), 1);
   acceptor_.join();
 }
 
 void HttpServer::start_serving(Listener listener) {
-  // cpp-httplib closes the descriptor, and accepts in blocking mode.
-  svr_sock_ = fcntl(listener.socket.get(), F_DUPFD_CLOEXEC, 0);
-  ECVOL_CHECK(svr_sock_ >= 0 && fcntl(svr_sock_, F_SETFL, 0) == 0);
-  acceptor_ = std::thread([this] { listen_after_bind(); });
-  // stop() does nothing before this point.
-  while (!is_running()) std::this_thread::sleep_for(100us);
+  acceptor_ = std::thread([this, listener = std::move(listener)] { accept_connections(listener); });
 }
 
-bool HttpServer::process_and_close_socket(socket_t socket) {
-  HttpStream stream(FileDescriptor(socket), kMaxRequestHeaderSize + kMaxRequestBodySize, thread_needed_event_.get());
+// cpp-httplib's own loop closes the listener after most errors of accept().
+void HttpServer::accept_connections(const Listener& listener) {
+  constexpr int kRetryDelayMilliseconds = 250;
+  ConnectionThreadPool pool(max_connection_count_, thread_needed_event_.get());
+  std::array<pollfd, 2> entries{
+      {{.fd = stop_event_.get(), .events = POLLIN}, {.fd = listener.socket.get(), .events = POLLIN}}};
+  while (poll(entries.data(), entries.size(), -1) < 0 || entries[0].revents == 0) {
+    const int socket = accept4(listener.socket.get(), nullptr, nullptr, SOCK_CLOEXEC);
+    if (socket >= 0) {
+      pool.enqueue([this, socket] { serve_connection(FileDescriptor(socket)); });
+    } else if (errno != EAGAIN && errno != ECONNABORTED && errno != EINTR) {
+      const std::string reason = std::generic_category().message(errno);
+      get_connection_log()->warn("cannot accept a connection on {}: {}", format_address(listener.address), reason);
+      poll(entries.data(), 1, kRetryDelayMilliseconds);
+    }
+  }
+  pool.shutdown();
+}
+
+void HttpServer::serve_connection(FileDescriptor socket) {
+  HttpStream stream(std::move(socket), kMaxRequestHeaderSize + kMaxRequestBodySize, thread_needed_event_.get());
   bool is_closed = false;
-  return process_request(stream, /*close_connection=*/true, is_closed, [](httplib::Request& request) {
+  process_request(stream, /*close_connection=*/true, is_closed, [](httplib::Request& request) {
     // Each range would copy the response, and Brotli's encoder takes tens of MiB.
     request.ranges.clear();
     const bool accepts_gzip = absl::StrContains(request.get_header_value("Accept-Encoding"), "gzip");

@@ -27,9 +27,12 @@ class HttpServer final : public httplib::Server {
   void start_serving(Listener listener);
 
  private:
-  bool process_and_close_socket(socket_t socket) override;
+  void accept_connections(const Listener& listener);
+  void serve_connection(FileDescriptor socket);
 
+  const size_t max_connection_count_;
   const FileDescriptor thread_needed_event_;  // Readable while a connection waits for a thread, or the server stops.
+  const FileDescriptor stop_event_;
   std::thread acceptor_;
 };
 

@@ -64,7 +64,10 @@ Codec<uint64_t> make_size_codec(uint64_t minimum, uint64_t maximum) {
 }
 
 Codec<uint64_t> make_rate_codec() {
-  return {parse_rate, format_exact_size};
+  const auto format_value = [](uint64_t rate) {
+    return rate == 0 || rate >= kMinRateWithoutUnit ? format_exact_size(rate) : fmt::format("\"{}B\"", rate);
+  };
+  return {parse_rate_limit, format_value};
 }
 
 Codec<Duration> make_duration_codec(Duration minimum, Duration maximum) {

@@ -1,6 +1,7 @@
 // One configuration key, bound to the variable that holds its value.
 #pragma once
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include <functional>
@@ -42,7 +43,7 @@ Codec<Duration> make_short_duration_codec(Duration minimum, Duration maximum);
 template <typename T>
 Codec<T> make_choice_codec(std::map<std::string, T> choices) {
   const auto parse_text = [=](const std::string& text) -> Result<T> {
-    if (choices.contains(text)) return choices.at(text);
+    if (const auto choice = choices.find(absl::AsciiStrToLower(text)); choice != choices.end()) return choice->second;
     const auto append_name = [](std::string* names, const auto& choice) { *names += choice.first; };
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not one of: {}", text,
                       absl::StrJoin(choices, ", ", append_name));

@@ -245,7 +245,7 @@ def test_limit_covers_all_connections_of_a_volume(start_cluster, work_directory,
 
 def test_reload_and_sigterm_release_delayed_requests(start_cluster, work_directory):
     path = work_directory / "ecvold.toml"
-    cluster = start_configured_cluster(start_cluster, path, "volume.db.max_bytes_per_second = 1")
+    cluster = start_configured_cluster(start_cluster, path, "volume.db.max_bytes_per_second = '1B'")
     client = connect_client(cluster.create_volume("db", "4MiB"))
     client.pwrite(BLOCK, 0)
     cookie = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(BLOCK)), 4096)
@@ -255,7 +255,7 @@ def test_reload_and_sigterm_release_delayed_requests(start_cluster, work_directo
     cluster.run_admin("reload")
     wait_until(lambda: client.aio_command_completed(cookie) or client.poll(50) < 0, "the write after the reload")
 
-    path.write_text("volume.db.max_bytes_per_second = 1")
+    path.write_text("volume.db.max_bytes_per_second = '1B'")
     cluster.run_admin("reload")
     client.pwrite(BLOCK, 0)
     cookie = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(BLOCK)), 8192)

@@ -213,7 +213,7 @@ def test_fleet_status_combines_sockets_urls_and_unreachable_controllers(start_cl
     first, second = start_cluster("--standby"), start_cluster()
     list_path = work_directory / "fleet.txt"
     standby_socket, url = first.controllers[1]["socket"], second.controllers[0]["http_url"]
-    list_path.write_text(f"\ufeff# sets\r\n{standby_socket}\r\n\r\n {url}/\r\n")
+    list_path.write_text(f"\ufeff# sets\r\n{standby_socket}  # rack 2\r\n\r\n {url}/\r\n")
     arguments = ["fleet", "status", first.socket, "--file", list_path]
     wait_until(lambda: run_ecvol(*arguments, expected_status=None).returncode == 0, "a healthy fleet")
     run_ecvol("fleet", "status", standby_socket, expected_status=1)

@@ -74,6 +74,7 @@ TEST_F(ChecksumSalvageTest, LostTableRowsCostOnlyTheBlocksWhoseEntriesAreLost) {
   EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
   EXPECT_EQ(discard_bad_blocks(set, "", DistrustedBlockChoice::kBelieve).discarded_row_count, 0);
   set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
+  set.restart_controller();
   EXPECT_EQ(count_failed_reads(), 0);
   set.complete_scrub();
   set.verify_set();

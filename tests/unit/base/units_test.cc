@@ -38,10 +38,12 @@ TEST(UnitsTest, ParsesDurationsAsOperatorsTypeThem) {
     EXPECT_EQ(parse_duration(text).value_or(0s), 90s) << text;
   }
   EXPECT_EQ(*parse_duration("0"), 0s);
+  EXPECT_EQ(*parse_duration("1d"), 24h);
+  EXPECT_EQ(*parse_duration("2D 12h"), 60h);
 }
 
 TEST(UnitsTest, NamesAnInvalidDuration) {
-  for (const char* text : {"", "s", "-1s", "inf", "5 days", "1,5s", "100000h"}) {
+  for (const char* text : {"", "s", "-1s", "inf", "5 days", "1,5s", "100000h", "d", "4000d", "1h2d"}) {
     EXPECT_THAT(get_message(parse_duration(text).status()), testing::HasSubstr(fmt::format("'{}'", text)));
   }
 }

@@ -24,6 +24,7 @@ std::string get_load_error(const std::string& text, std::vector<std::string> ove
 
 constexpr const char* kExampleText = R"(
 disks = ["/dev/a", "/dev/b,c"]
+log_level = "INFO"
 [engine]
 io_timeout = 2.5
 max_dirty_bytes = "64 mib"
@@ -33,6 +34,7 @@ psk_file = "keys.psk"
 volumes = ["vm-*"]
 [volume."vm-*"]
 max_iops = 1_000
+max_bytes_per_second = "200 B/s"
 )";
 
 TEST(ConfigurationTest, BackgroundThreadsDoNotPollForLocalDrivesByDefault) {
@@ -87,6 +89,7 @@ TEST(ConfigurationTest, ErrorsNameTheLineKeyAndValue) {
   EXPECT_THAT(get_load_error("[volume.a]\nreadonly = true"), HasSubstr("expected one of: read_only, "));
   EXPECT_THAT(get_load_error("engine.io_timeout = 'soon'"), HasSubstr(":1: engine.io_timeout: duration 'soon'"));
   EXPECT_THAT(get_load_error("engine.io_timeout = 4500"), HasSubstr("above the maximum of \"1h\""));
+  EXPECT_THAT(get_load_error("[volume.a]\nmax_bytes_per_second = 200"), HasSubstr("rate '200' needs a unit"));
   EXPECT_THAT(get_load_error("listen = ['a:1']"), HasSubstr("listen: the value is a list"));
   EXPECT_THAT(get_load_error("[[volume]]\nmax_iops = 1"), HasSubstr("volume: expected a string"));
   EXPECT_THAT(get_load_error("a = \n"), HasSubstr(":1: invalid TOML"));

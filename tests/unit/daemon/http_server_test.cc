@@ -1,5 +1,6 @@
 #include "daemon/http_server.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -18,10 +19,10 @@ class HttpServerTest : public testing::Test {
     server_.start_serving(std::move(listener));
   }
 
-  std::string send_request() const {
+  std::string send_request(const std::string& path = "/") const {
     httplib::Client client("127.0.0.1", port_);
     client.set_read_timeout(60s);
-    const httplib::Result response = client.Get("/");
+    const httplib::Result response = client.Get(path);
     return response ? response->body : "no response";
   }
 
@@ -52,6 +53,29 @@ TEST_F(HttpServerTest, BlockedRequestsDelayNoOther) {
   std::vector<std::future<std::string>> responses(kRequestCount);
   for (auto& response : responses) response = std::async(std::launch::async, [this] { return send_request(); });
   for (auto& response : responses) EXPECT_EQ(response.get(), std::to_string(kRequestCount));
+}
+
+TEST_F(HttpServerTest, UnknownPathGetsAnErrorDocument) {
+  start_server([](const httplib::Request&, httplib::Response&) {});
+  EXPECT_THAT(send_request("/v1/volume/list"), testing::HasSubstr("no route for GET /v1/volume/list"));
+}
+
+// accept() fails with EINVAL while the socket does not listen.
+TEST(HttpAcceptTest, ServerAcceptsAgainAfterAnError) {
+  Listener listener = listen_on("127.0.0.1:0", false).value();
+  const int socket = listener.socket.get();
+  ASSERT_EQ(shutdown(socket, SHUT_RD), 0);
+  HttpServer server;
+  server.Get("/", [](const httplib::Request&, httplib::Response& response) { response.body = "served"; });
+  server.start_serving(std::move(listener));
+  std::this_thread::sleep_for(100ms);
+  ASSERT_EQ(listen(socket, 1), 0);
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  ASSERT_EQ(getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.length), 0);
+  httplib::Client client("127.0.0.1", get_port(address));
+  client.set_read_timeout(60s);
+  const httplib::Result response = client.Get("/");
+  EXPECT_EQ(response ? response->body : "no response", "served");
 }
 
 }  // namespace
