@@ -30,6 +30,10 @@ migrated could have added the disk of any manual attachment.
 **The sweep looks for workers in `/proc`.** The kernel's NBD client keeps its connection after `nbd-client` has ended. A listener that knew only its own socket's workers would detach that volume if another socket served it.
 A refused `attach` also runs a sweep, because the 5 s of retries are shorter than the 10 s between sweeps.
 
+**The worker proposes an entry's id.** When the controller chose it, a worker whose `attach` had timed out could not tell a new entry from one of its killed predecessor, so a guest kept the disk that it had failed to add.
+An entry whose worker was killed still stays until its process ends: nobody can tell an idle disk from a removed one. Nor can a listener tell its host's earlier boot from an idle twin with the same name and machine id, unless it stores its boot ids,
+which a diskless host cannot do.
+
 **A worker connects only when a request waits,** and asks all controllers at once. Idle guests then send nothing in an outage, and a hung controller delays nobody.
 
 ## Growing a disk

@@ -24,7 +24,7 @@ Its socket filter could also match a disk's connection with the same source port
 - A discard with a full journal has no directed test.
 - `--force` erases a kept source if its primary has bad sectors that nothing has read yet.
 - A former disk with many dirty rows shares the rebuild's rate with its replacement: redundancy returned after 3.0 s of simulated time, against 1.3 s with 4.0.0.
-- An attachment can outlast its use until its process ends, after a killed worker or a failed hot-plug in an outage. Two hosts with one name and one machine id detach each other's guests.
+- An attachment can outlast its use until its process ends, after a killed worker. Two hosts with one name and one machine id detach each other's guests.
 - `src/engine` has grown by about 1,100 lines, although the aim was to shrink it.
 
 ## Disk faults on real processes

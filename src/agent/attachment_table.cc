@@ -16,6 +16,12 @@ constexpr Duration kMaxRefusalRetryDelay = 500ms;
 // After this time the worker of an ended process exits, and leaves its attachments to the listener's sweep.
 constexpr Duration kDetachTimeout = 10s;
 
+std::string generate_attachment_id() {
+  uint64_t bits = 0;
+  Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&bits), sizeof(bits)});
+  return fmt::format("{:0{}x}", bits, nbd::kAttachmentIdLength);
+}
+
 }  // namespace
 
 AttachmentTable::AttachmentTable(Controllers& controllers, const Process& process,
@@ -44,6 +50,7 @@ Task<Result<Attachment*>> AttachmentTable::acquire_attachment(std::string volume
                                                               TimePoint deadline) {
   const nbd::AttachmentRequest request{.operation = nbd::AttachmentOperation::kAttach,
                                        .volume = std::move(volume),
+                                       .id = generate_attachment_id(),
                                        .process = process_,
                                        .guest = guest_.uuid,
                                        .is_incoming = claim_incoming_marker(),
@@ -67,35 +74,35 @@ Task<Result<Attachment*>> AttachmentTable::try_attach(nbd::AttachmentRequest req
     co_return Status(ErrorCode::kDeadlineExceeded, "no active controller answers an earlier operation of this process");
   const Result<std::vector<nbd::AttachmentEntry>> entries = co_await controllers_.run_operation(
       {.deadline = deadline, .is_cancelled = [this] { return has_process_ended_; }}, request);
-  // A guest's entry may be older than this worker, and then it must stay.
-  if (absl::IsDeadlineExceeded(entries.status()) && guest_.uuid.empty()) {
+  if (absl::IsDeadlineExceeded(entries.status())) {
     undo_attach(std::move(request));
     co_return entries.status();
   }
   unlock_operations();
   if (!entries.ok()) co_return entries.status();
-  Attachment& attachment = add_entry(entries->front());
+  Attachment& attachment = add_entry(request, entries->front());
   attachment.use.add_handle();
   co_return &attachment;
 }
 
-Attachment& AttachmentTable::add_entry(const nbd::AttachmentEntry& entry) {
+Attachment& AttachmentTable::add_entry(const nbd::AttachmentRequest& request, const nbd::AttachmentEntry& entry) {
   const std::string key = entry.volume.substr(entry.volume.find('@') + 1) + "+" + entry.id;
   if (const auto existing = attachments_.find(key); existing != attachments_.end()) return existing->second;
   const bool is_stored = entry.id != nbd::kReadOnlyAttachmentId;
   if (is_stored) spdlog::info("{}: attached as {}", entry.volume, entry.id);
   const std::string export_id = entry.is_read_only ? std::string(nbd::kReadOnlyAttachmentId) : entry.id;
-  Attachment attachment{.entry = entry,
-                        .volume = std::make_shared<ForwardedVolume>(controllers_, entry.volume, export_id),
-                        .use = AttachmentUse(is_stored && !guest_.uuid.empty())};
+  Attachment attachment{
+      .entry = entry,
+      .volume = std::make_shared<ForwardedVolume>(controllers_, entry.volume, export_id),
+      .use = AttachmentUse(is_stored && !guest_.uuid.empty(), /*is_new_entry=*/request.id.starts_with(entry.id))};
   return attachments_.emplace(key, std::move(attachment)).first->second;
 }
 
-// The caller has locked the operations. Only a repetition tells which id an unanswered `attach` has stored.
+// The caller has locked the operations. Only a repetition tells whether an unanswered `attach` has stored an entry.
 DetachedTask AttachmentTable::undo_attach(nbd::AttachmentRequest request) {
   const Result<std::vector<nbd::AttachmentEntry>> entries =
-      co_await controllers_.run_operation({.is_cancelled = [this] { return has_process_ended_; }}, std::move(request));
-  if (entries.ok()) add_entry(entries->front());
+      co_await controllers_.run_operation({.is_cancelled = [this] { return has_process_ended_; }}, request);
+  if (entries.ok()) add_entry(request, entries->front());
   unlock_operations();
   detach_unneeded();
 }

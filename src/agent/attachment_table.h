@@ -13,7 +13,8 @@ class AttachmentUse {
  public:
   // A guest that loses its connection, as when its worker is killed, reconnects at its next request. So it keeps its
   // attachment unless it sends NBD_CMD_DISC. Other programs need not send that: fio's parent process does not.
-  explicit AttachmentUse(bool is_guest) : is_guest_(is_guest), is_kept_(is_guest) {}
+  // An entry that is not new may belong to such a connection.
+  AttachmentUse(bool is_guest, bool is_new_entry) : is_guest_(is_guest), is_kept_(is_guest && !is_new_entry) {}
 
   void add_handle() { ++handle_count_; }
   void record_close(bool has_disconnect_command) { is_kept_ = is_guest_ && !has_disconnect_command; }
@@ -53,7 +54,7 @@ class AttachmentTable {
  private:
   bool claim_incoming_marker() const;
   Task<Result<Attachment*>> try_attach(nbd::AttachmentRequest request, TimePoint deadline);
-  Attachment& add_entry(const nbd::AttachmentEntry& entry);
+  Attachment& add_entry(const nbd::AttachmentRequest& request, const nbd::AttachmentEntry& entry);
   DetachedTask undo_attach(nbd::AttachmentRequest request);
   DetachedTask detach_unneeded();
   Task<bool> lock_operations(TimePoint deadline);

@@ -13,13 +13,8 @@ namespace {
 using AttachmentEntries = std::vector<nbd::AttachmentEntry>;
 
 constexpr size_t kMaxAddressCount = 4;
-
 // The id of a reader gives no right, and is short so that a volume can list many.
-std::string generate_attachment_id(bool is_read_only) {
-  uint64_t bits = 0;
-  Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&bits), sizeof(bits)});
-  return is_read_only ? fmt::format("{:08x}", static_cast<uint32_t>(bits)) : fmt::format("{:016x}", bits);
-}
+constexpr size_t kReaderIdLength = 8;
 
 // In the form in which the NBD server reports a peer.
 Result<std::string> parse_ip_address(const std::string& text) {
@@ -56,7 +51,7 @@ Task<Result<AttachmentEntries>> attach_process(ExportProvider& provider, NbdClie
   const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
   const bool is_read_only = request.is_read_only || volume->properties.is_read_only;
-  AttachEvent event{.attachment = {.id = generate_attachment_id(is_read_only),
+  AttachEvent event{.attachment = {.id = is_read_only ? request.id.substr(0, kReaderIdLength) : request.id,
                                    .process = {request.host.name, request.host.machine_id, request.process.boot_id,
                                                request.process.pid, request.process.start_time},
                                    .guest = is_read_only ? "" : request.guest,

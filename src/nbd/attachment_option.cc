@@ -24,6 +24,8 @@ Status check_attachment_request(const AttachmentRequest& request) {
   ECVOL_RETURN_IF_ERROR(check_attachment_field("host name", request.host.name));
   ECVOL_RETURN_IF_ERROR(check_attachment_field("machine id", request.host.machine_id));
   if (request.operation != AttachmentOperation::kAttach) return {};
+  if (request.id.size() != kAttachmentIdLength || !std::ranges::all_of(request.id, absl::ascii_isxdigit))
+    return make_error(ErrorCode::kInvalidArgument, "the id must be {} hexadecimal digits", kAttachmentIdLength);
   ECVOL_RETURN_IF_ERROR(check_attachment_field("boot id", request.process.boot_id));
   return request.guest.empty() ? Status() : check_attachment_field("guest", request.guest);
 }
@@ -40,8 +42,10 @@ Status check_attachment_field(std::string_view field_name, std::string_view valu
 std::string encode_attachment_request(const AttachmentRequest& request) {
   nlohmann::json document = {{"operation", kOperationNames[static_cast<size_t>(request.operation)]},
                              {"host", request.host}};
-  if (request.operation != AttachmentOperation::kList) document["volume"] = request.volume;
-  if (request.operation == AttachmentOperation::kDetach) document["id"] = request.id;
+  if (request.operation != AttachmentOperation::kList) {
+    document["volume"] = request.volume;
+    document["id"] = request.id;
+  }
   if (request.operation == AttachmentOperation::kAttach) {
     document["process"] = request.process;
     document["guest"] = request.guest;
@@ -61,8 +65,10 @@ Result<AttachmentRequest> decode_attachment_request(std::string_view data) {
       return make_error(ErrorCode::kInvalidArgument, "unknown attachment operation '{}'", operation_name);
     request.operation = static_cast<AttachmentOperation>(name - kOperationNames.begin());
     document.at("host").get_to(request.host);
-    if (request.operation != AttachmentOperation::kList) document.at("volume").get_to(request.volume);
-    if (request.operation == AttachmentOperation::kDetach) document.at("id").get_to(request.id);
+    if (request.operation != AttachmentOperation::kList) {
+      document.at("volume").get_to(request.volume);
+      document.at("id").get_to(request.id);
+    }
     if (request.operation == AttachmentOperation::kAttach) {
       document.at("process").get_to(request.process);
       request.guest = document.value("guest", "");

@@ -28,6 +28,7 @@ inline constexpr Command kCommandProbeAnswer{0x4543};
 inline constexpr uint64_t kMaxBytesBeforeProbeAnswer = 16 * kMiB;
 // Ends the name of a read-only export. As the id of an AttachmentEntry, it is a reader without an entry of its own.
 inline constexpr std::string_view kReadOnlyAttachmentId = "ro";
+inline constexpr size_t kAttachmentIdLength = 16;
 // Of a host name, a machine id, a boot id and a guest. They consist of printable ASCII characters other than space.
 inline constexpr size_t kMaxAttachmentFieldLength = 64;
 
@@ -65,7 +66,9 @@ struct AttachmentRequest {
   AttachmentOperation operation = AttachmentOperation::kList;
   HostIdentity host;
   std::string volume;  // NAME[@IDENTITY], for kAttach and kDetach.
-  std::string id;      // For kDetach.
+  // The entry to detach, or kAttachmentIdLength random hexadecimal digits, whose prefix is the id of a new entry.
+  // So a repeated `attach` still tells whether the entry is older than the request.
+  std::string id;
   // For kAttach:
   ProcessIdentity process;
   std::string guest;          // QEMU's -uuid. Empty for any other process.

@@ -2,6 +2,7 @@
 
 import signal
 import time
+import uuid
 from urllib.parse import urlsplit
 
 import pytest
@@ -56,6 +57,23 @@ def test_open_without_a_controller_names_each_address_and_leaves_no_attachment(c
     cluster.run_verb("restart", "controller0")
     client.write_value(1)
     start_client(agent.get_uri("db")).write_value(1)
+
+
+def test_disk_that_a_guest_fails_to_add_in_an_outage_is_not_attached(start_cluster, start_agent, start_client):
+    cluster = start_cluster(data=2, parity=1, disk_size="64MiB")
+    for name in ("first", "db"):
+        cluster.create_volume(name, "8MiB")
+    agent = start_agent(cluster)
+    guest = start_client(agent.get_uri("first"), "-uuid", str(uuid.uuid4()))
+    for name in ("disk0", "disk1"):
+        cluster.run_verb("pause", name)
+    with pytest.raises(NbdError):
+        guest.connect(agent.get_uri("db"))
+    for name in ("disk0", "disk1"):
+        cluster.run_verb("resume", name)
+    wait_for_log(agent, ": detached ")
+    assert run_json(cluster, "volume", "show", "db")["attachments"] == []
+    guest.write_value(1)
 
 
 @pytest.mark.parametrize("verb", ["kill", "pause"])

@@ -12,7 +12,7 @@ TEST(AttachmentUseTest, OnlyARunningGuestThatSentNoDisconnectKeepsAClosedVolume)
   for (const bool is_guest : {false, true}) {
     for (const End end : {End::kFailedHandshake, End::kClose, End::kDisconnectCommand}) {
       for (const bool has_process_ended : {false, true}) {
-        AttachmentUse use(is_guest);
+        AttachmentUse use(is_guest, /*is_new_entry=*/false);
         use.add_handle();
         if (end != End::kFailedHandshake) use.record_close(end == End::kDisconnectCommand);
         EXPECT_TRUE(use.is_needed(has_process_ended));
@@ -23,9 +23,16 @@ TEST(AttachmentUseTest, OnlyARunningGuestThatSentNoDisconnectKeepsAClosedVolume)
   }
 }
 
+TEST(AttachmentUseTest, FailedHandshakeKeepsNoNewEntry) {
+  AttachmentUse use(/*is_guest=*/true, /*is_new_entry=*/true);
+  use.add_handle();
+  use.remove_handle();
+  EXPECT_FALSE(use.is_needed(/*has_process_ended=*/false));
+}
+
 TEST(AttachmentUseTest, LastCloseDecides) {
   for (const bool is_last_disconnect : {false, true}) {
-    AttachmentUse use(/*is_guest=*/true);
+    AttachmentUse use(/*is_guest=*/true, /*is_new_entry=*/true);
     use.record_close(!is_last_disconnect);
     use.record_close(is_last_disconnect);
     EXPECT_EQ(use.is_needed(/*has_process_ended=*/false), !is_last_disconnect);

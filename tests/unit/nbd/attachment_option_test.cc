@@ -14,6 +14,7 @@ TEST(AttachmentOptionTest, RequestsAndEntriesSurviveEncoding) {
       {.operation = AttachmentOperation::kAttach,
        .host = host,
        .volume = "disk",
+       .id = "0123456789abcdef",
        .process = process,
        .guest = "uuid",
        .is_incoming = true,
@@ -22,6 +23,17 @@ TEST(AttachmentOptionTest, RequestsAndEntriesSurviveEncoding) {
     EXPECT_EQ(*decode_attachment_request(encode_attachment_request(request)), request);
   const AttachmentEntry entry{.volume = "disk@set:1", .id = "00ff", .process = process, .is_revoked = true};
   EXPECT_EQ(*decode_attachment_entry(encode_attachment_entry(entry)), entry);
+}
+
+TEST(AttachmentOptionTest, AttachNeedsAHexadecimalId) {
+  for (const std::string id : {"", "ro", "unlisted-readers", "0123456789abcdef0"}) {
+    const AttachmentRequest request{.operation = AttachmentOperation::kAttach,
+                                    .host = {"a", "b"},
+                                    .volume = "disk",
+                                    .id = id,
+                                    .process = {"boot", 1, 1}};
+    EXPECT_TRUE(absl::IsInvalidArgument(decode_attachment_request(encode_attachment_request(request)).status())) << id;
+  }
 }
 
 TEST(AttachmentOptionTest, IgnoresUnknownFields) {
