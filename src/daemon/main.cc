@@ -69,6 +69,7 @@ int run_program(int argument_count, char** arguments) {
     return report_error(status, kExitUsage);
   if (is_printing) {
     fmt::print("{}", format_configuration(*configuration));
+    if (configuration->disks.empty()) fmt::print(stderr, "ecvold: warning: `disks` is empty, so it could not start\n");
     return 0;
   }
   if (configuration->disks.empty()) {

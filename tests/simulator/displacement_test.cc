@@ -499,6 +499,21 @@ TEST_F(FailingDiskTest, FlappingCopyTargetIsKeptWhileItWaitsForTheSwitch) {
   verify_member(2, target);
 }
 
+TEST_F(FailingDiskTest, AbsentReplacementThatBecomesACopyTargetGetsAWholeTimeout) {
+  set_.require_ok(set_.call(set_.get_controller().remove_spare(spare_address_)));
+  SimulatedDisk& former_disk = set_.get_disk(1);
+  set_.remove_member(1);
+  SimulatedDisk& replacement = set_.replace_member(1);
+  replacement.power_off();
+  set_.run_for(2 * options_.spare_timeout);
+  former_disk.power_on();
+  set_.wait_until([&](const SetStatus& status) { return status.members[1].address == get_address(former_disk); });
+  set_.run_for(options_.spare_timeout / 2);
+  EXPECT_EQ(set_.get_status().members[1].incoming_address, get_address(replacement));
+  replacement.power_on();
+  verify_member(1, replacement);
+}
+
 TEST_F(FailingDiskTest, FlappingReplacementKeepsItsRebuildBesideAnEarlierOne) {
   set_.remove_member(0);
   set_.replace_member(0);

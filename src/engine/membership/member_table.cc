@@ -394,6 +394,8 @@ uint64_t MemberTable::begin_switch(uint32_t slot, SlotRole outgoing_role, bool h
                   [&](const PreviousDiskRecord& entry) { return entry.disk.disk_uuid == outgoing_disk.disk_uuid; });
   }
   exchange_disks(slot, outgoing_role);
+  // The absence that caused the switch does not also cancel the copy that begins with it.
+  if (outgoing_role == SlotRole::kCopyTarget) slots[slot].absence_timer = {};
   state.pending_switches = {{member, outgoing_disk}};
   const uint64_t sequence = checkpointer.request_switch_checkpoint();
   get_member(member).switch_to_mirror(incoming, sequence, get_time());
