@@ -1,6 +1,6 @@
 # One client stalled another
 
-**Found by** independent testers (models) of the clients, the resources and the operator's tools. The last row was found by reading.
+**Found by** independent testers (models) of the clients, the resources and the operator's tools. The waiting reads were found by reading.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -9,6 +9,7 @@
 | 2,048 writing volumes took 8.2 GiB. | Each export could exceed the total by 2 MiB. | All guarantees together exceed it by at most a quarter. |
 | A blocked reader of standard error stalled volumes. | The threads that serve connections wrote log lines themselves. | They pass them to a thread that drops the oldest. |
 | Waiting reads cost quadratic time. | The end of each write made every one of them search all running writes. | A read waits for the last write that overlaps it. |
+| One tenant's 8,192 overlapping sub-block writes raised a neighbour's write p99 from 76 to 643 ms. | The end of each write resumed all waiting ones, and each scanned the earlier writes. | A write finds its last blocker in a `RangeIndex`, and only that one resumes it. |
 
 **Rejected.** Closing a connection that transfers slowly would fail requests on a saturated link. A share for each client would let one tenant take the total with several labels.
 
@@ -27,4 +28,4 @@ quickly and the rest slowly can still fill both budgets, with about 1.7 GiB betw
 
 **Cost.** A volume can hold three times `max_bytes_per_export`, and the server 640 MiB more. The speed is not measured.
 
-**Tests.** `tests/e2e/test_tenant_isolation.py`, `MemoryBudgetTest.*` in `tests/unit/nbd`, and `RequestOrderTest.WaitingReadIsResumedOnlyByAWriteThatItWaitsFor`.
+**Tests.** `tests/e2e/test_tenant_isolation.py`, `MemoryBudgetTest.*` in `tests/unit/nbd`, `OverlappingWriteTest.*`, and `RequestOrderTest.WaitingReadIsResumedOnlyByAWriteThatItWaitsFor`.

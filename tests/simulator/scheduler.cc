@@ -82,6 +82,7 @@ void SimulatedExecutor::run_callbacks() {
     } else {
       break;
     }
+    ++callback_count_;
     callback();
   }
   Executor::set_current(nullptr);

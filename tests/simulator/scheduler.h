@@ -43,6 +43,8 @@ class SimulatedExecutor final : public Executor {
   void set_post_delay(Duration delay) { post_delay_ = delay; }
   // Like post(), but ignores the post delay.
   void post_completion(Callback callback);
+  // The callbacks and timers that have run.
+  uint64_t get_callback_count() const { return callback_count_; }
 
  private:
   void schedule_wakeup();
@@ -57,6 +59,7 @@ class SimulatedExecutor final : public Executor {
   TimerQueue timers_;
   TimePoint work_time_ = kNoDeadline;  // When the work that the pending wakeup serves became ready.
   uint64_t wakeup_serial_ = 0;
+  uint64_t callback_count_ = 0;
   bool is_running_ = false;
   bool is_paused_ = false;
 };

@@ -37,9 +37,14 @@ Task<> VolumeState::release_extents(std::vector<uint64_t> volume_extents) {
 
 void VolumeState::track_zeroed_extents(const WriteEntry& entry) {
   if (entry.kind == WriteKind::kTrim) return;
-  if (entry.kind == WriteKind::kZeros) --zero_write_count_;
-  if (entry.kind == WriteKind::kData && zero_write_count_ != 0) {
-    for (WriteEntry& other : entries_) other.is_overwritten |= other.blocks.overlaps(entry.blocks);
+  if (entry.kind == WriteKind::kZeros) zero_write_index_.erase_entry(entry.blocks, entry.order);
+  if (entry.kind == WriteKind::kData) {
+    std::vector<WriteEntry*> zero_writes;
+    zero_write_index_.visit_overlaps(entry.blocks, [&](WriteEntry* other) { zero_writes.push_back(other); });
+    for (WriteEntry* other : zero_writes) {
+      other->is_overwritten = true;
+      zero_write_index_.erase_entry(other->blocks, other->order);
+    }
   }
   if (entry.kind == WriteKind::kData && !zeroed_extents_.is_empty())
     zeroed_extents_.forget_zero_blocks(extent_map_.get_extents(entry.blocks));

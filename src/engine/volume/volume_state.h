@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/latency_histogram.h"
+#include "base/range_index.h"
 #include "engine/lane/lane.h"
 #include "engine/volume/extent_map.h"
 #include "engine/volume/stored_trim.h"
@@ -20,6 +21,14 @@ struct LatencyRecorders {
   LatencyRecorder reads;
   LatencyRecorder small_writes;  // The pacer watches these.
   LatencyRecorder large_writes;
+};
+
+// Orders one volume's writes. The parts of a trim share its `arrival`, and precede it.
+struct WriteOrder {
+  auto operator<=>(const WriteOrder&) const = default;
+
+  uint64_t arrival = 0;
+  uint64_t part = 0;
 };
 
 // What all volumes share.
@@ -91,12 +100,15 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   struct WriteEntry {
     VolumeBlockRange blocks;  // Of the volume.
     WriteKind kind = WriteKind::kData;
+    WriteOrder order;
+    std::shared_ptr<Notifier> changed;              // Null until a later write waits for this one.
     std::optional<VolumeBlockRange> zeroed_blocks;  // The whole blocks of a zero write that has committed.
     bool is_overwritten = false;                    // A data write overlapped it, and may have committed later.
     bool is_queued = false;
     bool is_failed = false;
   };
   using WriteEntries = std::list<WriteEntry>;
+  using WriteIndex = RangeIndex<VolumeBlockRange, WriteOrder, WriteEntry*>;
 
   TimePoint get_deadline(TimePoint start_time, Duration queue_duration) const {
     return services_.sessions.get_request_deadline(start_time, queue_duration);
@@ -111,6 +123,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   // The write is ordered before the entry at `position`.
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
+  // The last earlier write that `entry` has to wait for, or null.
+  WriteEntry* find_blocking_write(const WriteEntry& entry, bool reads_old_data) const;
   Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint deadline);
   // Whether a request that waits for a commit, for space or for another such request is blocked (P4).
   bool are_writes_blocked() const;
@@ -129,6 +143,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<> resolve_failed_write(WriteEntries::iterator entry, std::shared_ptr<WriteRequest> request);
   // Reads of the entry's blocks wait while it is set (J8).
   void set_failed(WriteEntry& entry, bool is_failed);
+  // `position` is the end, or the entry of a trim.
+  WriteEntries::iterator insert_entry(WriteEntries::iterator position, VolumeBlockRange blocks, WriteKind kind);
+  void shrink_entry(WriteEntry& entry, VolumeBlockRange blocks);
   void remove_entry(WriteEntries::iterator entry);
 
   // The part of the extent that lies inside the volume.
@@ -186,10 +203,12 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   uint64_t first_read_epoch_ = 0;
   WriteStream stream_;
   WriteEntries entries_;  // In arrival order.
+  WriteIndex entry_index_;
+  WriteIndex zero_write_index_;  // The entries of kind kZeros that are not overwritten.
+  uint64_t last_write_serial_ = 0;
   uint64_t zeroing_round_ = 0;
   size_t unqueued_count_ = 0;
   size_t failed_count_ = 0;
-  size_t zero_write_count_ = 0;
   size_t map_change_count_ = 0;
   bool is_trimming_ = false;
   bool is_trim_undecided_ = false;  // An earlier term's prepared trim waits for an unreadable partial block.

@@ -85,8 +85,7 @@ Task<Status> VolumeState::journal_zeros(VolumeBlockRange blocks, WriteEntries::i
 // The extents and the blocks at the ends change in different journals. So one change of the catalog commits the trim,
 // and its blocks read as zeros until both are done. The entry is never queued, so later writes wait until then (V8).
 Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
-  const auto entry = entries_.insert(entries_.end(), {.blocks = range.get_touched_blocks(), .kind = WriteKind::kTrim});
-  ++unqueued_count_;
+  const auto entry = insert_entry(entries_.end(), range.get_touched_blocks(), WriteKind::kTrim);
   absl::Cleanup removal = [&] { remove_entry(entry); };
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
   if (lane_.needs_destage_check(stream_.account))
@@ -114,8 +113,7 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
   const auto trim = std::make_shared<Trim>(Trim{.stored = range, .deadline = deadline});
   is_trimming_ = true;
   // The trim may outlast this request, so it gets an entry of its own.
-  const auto trim_entry = entries_.insert(entry, *entry);
-  ++unqueued_count_;
+  const auto trim_entry = insert_entry(entry, entry->blocks, WriteKind::kTrim);
   context_.scope.get_tasks().spawn(run_trim(shared_from_this(), trim_entry, trim));
   const auto has_ended = [&] {
     return trim->state == TrimState::kRefused || trim->state == TrimState::kAborted ||
@@ -139,8 +137,7 @@ void VolumeState::resume_trim(StoredTrim trim) {
   const bool is_prepared = trim.has_partial_blocks();
   (is_prepared ? prepared_blocks_ : trimmed_blocks_) = trim.get_touched_blocks();
   is_trimming_ = true;
-  const auto entry = entries_.insert(entries_.end(), {.blocks = trim.get_touched_blocks(), .kind = WriteKind::kTrim});
-  ++unqueued_count_;
+  const auto entry = insert_entry(entries_.end(), trim.get_touched_blocks(), WriteKind::kTrim);
   set_failed(*entry, is_prepared);
   const TrimState state = is_prepared ? TrimState::kPrepared : TrimState::kCommitted;
   context_.scope.get_tasks().spawn_on(
@@ -209,7 +206,8 @@ Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self,
     prepared_blocks_ = {};
   }
   if (trim->state == TrimState::kCommitted) {
-    trimmed_blocks_ = entry->blocks = trim->stored.blocks;
+    trimmed_blocks_ = trim->stored.blocks;
+    shrink_entry(*entry, trimmed_blocks_);
     set_failed(*entry, false);
     changed_.notify_all();
     if (co_await apply_trim(entry)) trimmed_blocks_ = {};
@@ -222,10 +220,7 @@ Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self,
 Task<bool> VolumeState::commit_partial_blocks(WriteEntries::iterator entry, Trim& trim) {
   trim.error = co_await zero_partial_blocks(trim.stored, entry, trim.deadline);
   // A write that has failed after its submission keeps its entry, and commits unless the term ends (J8).
-  const auto is_resolved = [&] {
-    return std::none_of(entries_.begin(), entry,
-                        [&](const WriteEntry& earlier) { return earlier.blocks.overlaps(entry->blocks); });
-  };
+  const auto is_resolved = [&] { return find_blocking_write(*entry, /*reads_old_data=*/true) == nullptr; };
   if (is_resolved()) co_return trim.error.ok();
   co_await changed_.wait_until(is_resolved);
   co_return true;

@@ -53,10 +53,7 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
   const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
   const bool is_zeros = source.data == nullptr && !source.is_stored_value;
-  const auto entry =
-      entries_.insert(position, {.blocks = blocks, .kind = is_zeros ? WriteKind::kZeros : WriteKind::kData});
-  if (is_zeros) ++zero_write_count_;
-  ++unqueued_count_;
+  const auto entry = insert_entry(position, blocks, is_zeros ? WriteKind::kZeros : WriteKind::kData);
   absl::Cleanup removal = [&] { remove_entry(entry); };
 
   if (reads_old_data || unqueued_count_ > 1)
@@ -83,7 +80,8 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   if (ticket) context_.scope.get_tasks().spawn(charge_dirty_zeros(shared_from_this(), request));
   lane_.get_write_queue().enqueue_request(stream_, request);
   entry->is_queued = true;
-  if (--unqueued_count_ != 0) changed_.notify_all();
+  --unqueued_count_;
+  if (entry->changed) entry->changed->notify_all();
   while (!request->is_finished()) {
     co_await request->finished.wait(request->finished.get_ticket(),
                                     services_.sessions.get_wake_time(deadline, get_time()));
@@ -114,15 +112,25 @@ bool VolumeState::are_writes_blocked() const {
 }
 
 // The lane keeps the order of queued writes. A write that reads the old data also needs the earlier ones committed.
+// An entry is queued only after the earlier ones of its range, so the last of them decides.
+VolumeState::WriteEntry* VolumeState::find_blocking_write(const WriteEntry& entry, bool reads_old_data) const {
+  WriteEntry* last = nullptr;
+  entry_index_.visit_predecessors(entry.blocks, entry.order, [&](WriteEntry* earlier) {
+    if ((reads_old_data || !earlier->is_queued) && (last == nullptr || last->order < earlier->order)) last = earlier;
+  });
+  return last;
+}
+
 Task<Status> VolumeState::wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data,
                                                   TimePoint deadline) {
-  const auto is_next = [&] {
-    return std::none_of(std::reverse_iterator(entry), entries_.rend(), [&](const WriteEntry& earlier) {
-      return (reads_old_data || !earlier.is_queued) && earlier.blocks.overlaps(entry->blocks);
-    });
-  };
-  if (co_await wait_for_writes(changed_, is_next, deadline, entry->blocks)) co_return Status{};
-  co_return context_.make_wait_error("an earlier write to the same block");
+  while (WriteEntry* const blocker = find_blocking_write(*entry, reads_old_data)) {
+    if (!blocker->changed) blocker->changed = std::make_shared<Notifier>();
+    const std::shared_ptr<Notifier> changed = blocker->changed;
+    const auto has_changed = [&, ticket = changed->get_ticket()] { return changed->get_ticket() != ticket; };
+    if (!co_await wait_for_writes(*changed, has_changed, deadline, entry->blocks))
+      co_return context_.make_wait_error("an earlier write to the same block");
+  }
+  co_return Status{};
 }
 
 Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset, uint64_t length, WriteSource source,
@@ -190,10 +198,32 @@ void VolumeState::set_failed(WriteEntry& entry, bool is_failed) {
   if (std::exchange(entry.is_failed, is_failed) != is_failed) is_failed ? ++failed_count_ : --failed_count_;
 }
 
+VolumeState::WriteEntries::iterator VolumeState::insert_entry(WriteEntries::iterator position, VolumeBlockRange blocks,
+                                                              WriteKind kind) {
+  const uint64_t serial = ++last_write_serial_;
+  WriteOrder order{serial, UINT64_MAX};
+  if (position != entries_.end())
+    order = {position->order.arrival, kind == WriteKind::kTrim ? position->order.part - 1 : serial};
+  ECVOL_CHECK(position == entries_.begin() || std::prev(position)->order < order, order.arrival, order.part);
+  const auto entry = entries_.insert(position, {.blocks = blocks, .kind = kind, .order = order});
+  entry_index_.insert_entry(blocks, order, &*entry);
+  if (kind == WriteKind::kZeros) zero_write_index_.insert_entry(blocks, order, &*entry);
+  ++unqueued_count_;
+  return entry;
+}
+
+void VolumeState::shrink_entry(WriteEntry& entry, VolumeBlockRange blocks) {
+  entry_index_.erase_entry(std::exchange(entry.blocks, blocks), entry.order);
+  entry_index_.insert_entry(blocks, entry.order, &entry);
+  if (entry.changed) entry.changed->notify_all();
+}
+
 void VolumeState::remove_entry(WriteEntries::iterator entry) {
   set_failed(*entry, false);
   if (!entry->is_queued) --unqueued_count_;
   track_zeroed_extents(*entry);
+  entry_index_.erase_entry(entry->blocks, entry->order);
+  if (entry->changed) entry->changed->notify_all();
   entries_.erase(entry);
   changed_.notify_all();
 }
