@@ -10,16 +10,6 @@ bool ExtentMap::has_state(VolumeBlockRange blocks, State state) const {
                      [&](const Entry& entry) { return entry.state == state; });
 }
 
-uint64_t ExtentMap::count_mapped_blocks(VolumeBlockRange blocks) const {
-  const VolumeExtentRange extents = get_extents(blocks);
-  uint64_t block_count = 0;
-  for (uint64_t index = extents.begin; index < extents.end; ++index) {
-    if (get_state(index) != State::kMapped) continue;
-    block_count += std::min(blocks.end, get_blocks(index).end) - std::max(blocks.begin, get_blocks(index).begin);
-  }
-  return block_count;
-}
-
 void ExtentMap::start_allocation(uint64_t volume_extent) {
   ECVOL_CHECK(get_state(volume_extent) == State::kUnmapped, volume_extent);
   entries_[volume_extent].state = State::kAllocating;

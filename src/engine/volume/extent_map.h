@@ -1,11 +1,23 @@
 // Where one volume's blocks are in the array.
 #pragma once
 
+#include <algorithm>
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "engine/format/layout.h"
 
 namespace ecvol {
+
+// Where the content of one block comes from.
+struct BlockMapping {
+  bool has_own_block() const { return own_address.has_value(); }
+  // Any other block reads as zeros, and a zero write need not change it.
+  bool may_hold_data() const { return has_own_block(); }
+
+  std::optional<uint64_t> own_address;  // In an extent of the volume.
+};
 
 // Belongs to the executor of the volume's lane. A `block` and a `volume_extent` count from the volume's start.
 class ExtentMap {
@@ -24,11 +36,16 @@ class ExtentMap {
   }
   State get_state(uint64_t volume_extent) const { return entries_[volume_extent].state; }
   bool has_state(VolumeBlockRange blocks, State state) const;
-  uint64_t count_mapped_blocks(VolumeBlockRange blocks) const;
-  // Any other block reads as zeros.
-  bool is_mapped(uint64_t block) const { return get_state(block / extent_block_count_) == State::kMapped; }
-  uint64_t get_address(uint64_t block) const {
-    return entries_[block / extent_block_count_].extent * extent_block_count_ + block % extent_block_count_;
+  BlockMapping find_block(uint64_t block) const { return {.own_address = find_address(block)}; }
+  // In each extent, the mapping of the first of `blocks` stands for all of them.
+  uint64_t count_blocks(VolumeBlockRange blocks, const std::predicate<BlockMapping> auto& predicate) const {
+    uint64_t block_count = 0;
+    while (blocks.begin < blocks.end) {
+      const uint64_t end = std::min(blocks.end, round_up(blocks.begin + 1, extent_block_count_));
+      if (std::invoke(predicate, find_block(blocks.begin))) block_count += end - blocks.begin;
+      blocks.begin = end;
+    }
+    return block_count;
   }
 
   void start_allocation(uint64_t volume_extent);
@@ -43,6 +60,12 @@ class ExtentMap {
     uint32_t extent = 0;
     State state = State::kUnmapped;
   };
+
+  std::optional<uint64_t> find_address(uint64_t block) const {
+    const Entry& entry = entries_[block / extent_block_count_];
+    if (entry.state != State::kMapped) return std::nullopt;
+    return entry.extent * extent_block_count_ + block % extent_block_count_;
+  }
 
   const uint64_t extent_block_count_;
   std::vector<Entry> entries_;

@@ -45,8 +45,8 @@ Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_paylo
   }
   if (services_.is_map_complete) return {};
   const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
-  if (extent_map_.count_mapped_blocks(blocks) == blocks.get_count() && !trimmed_blocks_.overlaps(blocks) &&
-      !prepared_blocks_.overlaps(blocks))
+  if (extent_map_.count_blocks(blocks, &BlockMapping::has_own_block) == blocks.get_count() &&
+      !trimmed_blocks_.overlaps(blocks) && !prepared_blocks_.overlaps(blocks))
     return {};
   return make_error(ErrorCode::kDataLoss,
                     "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset,
@@ -120,9 +120,10 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
   absl::InlinedVector<uint64_t, 4> blocks;
   absl::InlinedVector<uint64_t, 4> addresses;
   for (uint64_t block = offset / kBlockSize; !buffer.empty() && block * kBlockSize < end; ++block) {
-    if (extent_map_.is_mapped(block) && !trimmed_blocks_.overlaps({block, block + 1})) {
+    const BlockMapping mapping = extent_map_.find_block(block);
+    if (mapping.own_address && !trimmed_blocks_.overlaps({block, block + 1})) {
       blocks.push_back(block);
-      addresses.push_back(extent_map_.get_address(block));
+      addresses.push_back(*mapping.own_address);
     } else {
       copy_block(block, Block::get_zero_block());
     }
@@ -147,7 +148,7 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t of
   const uint64_t extent_size = context_.layout.get_extent_size();
   std::vector<AllocationRun> runs;
   for (const uint64_t end = offset + length; offset < end;) {
-    const bool is_allocated = extent_map_.is_mapped(offset / kBlockSize);
+    const bool is_allocated = extent_map_.find_block(offset / kBlockSize).may_hold_data();
     if (runs.empty() || runs.back().is_allocated != is_allocated) runs.push_back({0, is_allocated});
     const uint64_t run_end = std::min(end, (offset / extent_size + 1) * extent_size);
     runs.back().length += run_end - std::exchange(offset, run_end);

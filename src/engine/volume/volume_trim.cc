@@ -53,8 +53,8 @@ Task<Status> VolumeState::check_trim_destage(StoredTrim trim, TimePoint deadline
   std::vector<BlockWrite> writes;
   for (const VolumeBlockRange blocks : {VolumeBlockRange{touched.begin, head_end}, {tail_begin, touched.end}}) {
     for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
-      if (extent_map_.is_mapped(block) && !released.overlaps({block, block + 1}))
-        writes.push_back({extent_map_.get_address(block), Block::get_zero_block()});
+      const std::optional<uint64_t> address = extent_map_.find_block(block).own_address;
+      if (address && !released.overlaps({block, block + 1})) writes.push_back({*address, Block::get_zero_block()});
     }
   }
   co_return co_await lane_.check_destage(writes, deadline);
@@ -97,7 +97,7 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
     co_return co_await confirm_error(make_error(
         ErrorCode::kDataLoss, "the catalog is damaged, and a trim of length={} has to change it", range.get_length()));
   }
-  if (!services_.is_map_complete || extent_map_.count_mapped_blocks(committed_blocks) == 0)
+  if (!services_.is_map_complete || extent_map_.count_blocks(committed_blocks, &BlockMapping::may_hold_data) == 0)
     co_return co_await journal_trim(range, entry, deadline);
   if (range.has_partial_blocks()) {
     const Result<uint32_t> old_entries = co_await compute_partial_block_entries(range, deadline);
@@ -158,8 +158,8 @@ Task<Result<uint32_t>> VolumeState::compute_partial_block_entries(StoredTrim tri
     ECVOL_CO_RETURN_IF_ERROR(
         co_await read_part(block * kBlockSize, {content.data(), kBlockSize}, deadline, /*is_rewritten=*/true));
     // The entry of a zero block is 0.
-    if (extent_map_.is_mapped(block))
-      entries ^= compute_entry(context_.hash, extent_map_.get_address(block), content.data());
+    if (const std::optional<uint64_t> address = extent_map_.find_block(block).own_address)
+      entries ^= compute_entry(context_.hash, *address, content.data());
   }
   co_return entries;
 }
@@ -167,8 +167,9 @@ Task<Result<uint32_t>> VolumeState::compute_partial_block_entries(StoredTrim tri
 Task<std::optional<uint32_t>> VolumeState::find_partial_block_entries(StoredTrim trim) {
   uint32_t entries = 0;
   for (const uint64_t block : list_partial_blocks(trim)) {
-    if (!extent_map_.is_mapped(block)) continue;
-    const std::optional<uint32_t> entry = co_await lane_.find_block_entry(extent_map_.get_address(block));
+    const std::optional<uint64_t> address = extent_map_.find_block(block).own_address;
+    if (!address) continue;
+    const std::optional<uint32_t> entry = co_await lane_.find_block_entry(*address);
     if (!entry) co_return std::nullopt;
     entries ^= *entry;
   }
@@ -240,7 +241,8 @@ Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
           co_await are_bytes_zero(offset, length, get_time() + context_.timeouts.commit_allowance);
       if (is_zero.ok() && !*is_zero) co_return false;
       if (is_zero.ok()) continue;
-      if (!co_await lane_.is_block_given_up(extent_map_.get_address(offset / kBlockSize))) unreadable_offset = offset;
+      const std::optional<uint64_t> address = extent_map_.find_block(offset / kBlockSize).own_address;
+      if (!address || !co_await lane_.is_block_given_up(*address)) unreadable_offset = offset;
     }
     if (!unreadable_offset) co_return true;
     if (trim.old_entries) {

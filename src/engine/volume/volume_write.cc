@@ -36,8 +36,8 @@ Task<Status> VolumeState::zero_padding_block(uint64_t block) {
   // A trim waits for this write, which therefore must neither wait for a damaged row nor follow that trim.
   if (is_trimming_) co_return absl::UnavailableError("the volume has a trim in progress");
   // The block stays bad until its row is destaged.
-  if (extent_map_.is_mapped(block) && lane_.find_cached_block(extent_map_.get_address(block)) != nullptr)
-    co_return Status{};
+  const std::optional<uint64_t> address = extent_map_.find_block(block).own_address;
+  if (address && lane_.find_cached_block(*address) != nullptr) co_return Status{};
   co_return co_await write_range(block * kBlockSize, kBlockSize, {.is_padding = true}, entries_.end());
 }
 
@@ -58,13 +58,15 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
 
   if (reads_old_data || unqueued_count_ > 1)
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, reads_old_data, deadline));
-  const uint64_t mapped_block_count = extent_map_.count_mapped_blocks(blocks);
-  if (source.data != nullptr && mapped_block_count != blocks.get_count())
+  if (source.data != nullptr && extent_map_.count_blocks(blocks, &BlockMapping::has_own_block) != blocks.get_count())
     ECVOL_CO_RETURN_IF_ERROR(co_await map_extents(blocks, deadline));
   std::optional<ZeroingQueue::Ticket> ticket;
   const bool is_part_of_trim = position != entries_.end() && position->kind == WriteKind::kTrim;
-  if (is_zeros && !skips_blocks && mapped_block_count > (is_part_of_trim ? 0 : kMaxUnqueuedZeroBlockCount))
+  if (is_zeros && !skips_blocks &&
+      extent_map_.count_blocks(blocks, &BlockMapping::may_hold_data) >
+          (is_part_of_trim ? 0 : kMaxUnqueuedZeroBlockCount)) {
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_zeroing_turn(ticket.emplace(zeroing_queue_, zeroing_round_), deadline));
+  }
   Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
   if (absl::IsDataLoss(writes.status())) co_return co_await confirm_error(writes.status(), deadline);
   if (!writes.ok()) co_return writes.status();
@@ -137,12 +139,11 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
                                                                 TimePoint deadline) {
   std::vector<BlockWrite> writes;
   if (source.is_stored_value) {
-    if (!extent_map_.is_mapped(offset / kBlockSize))
-      co_return make_error(ErrorCode::kNotFound, "the block at offset {} is not bad", offset);
-    const uint64_t address = extent_map_.get_address(offset / kBlockSize);
-    Result<Block> block = co_await lane_.read_bad_block(address, *source.is_stored_value, deadline);
+    const std::optional<uint64_t> address = extent_map_.find_block(offset / kBlockSize).own_address;
+    if (!address) co_return make_error(ErrorCode::kNotFound, "the block at offset {} is not bad", offset);
+    Result<Block> block = co_await lane_.read_bad_block(*address, *source.is_stored_value, deadline);
     if (!block.ok()) co_return block.status();
-    writes.push_back({address, *std::move(block)});
+    writes.push_back({*address, *std::move(block)});
     co_return writes;
   }
   const uint64_t end = offset + length;
@@ -153,13 +154,14 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
       block = source.skipped_blocks->end - 1;
       continue;
     }
-    if (!extent_map_.is_mapped(block)) {
+    const BlockMapping mapping = extent_map_.find_block(block);
+    if (!mapping.own_address) {
       // Only zeros go to an unmapped extent, which reads as zeros already.
-      ECVOL_CHECK(source.data == nullptr, block);
+      ECVOL_CHECK(source.data == nullptr && !mapping.may_hold_data(), block);
       block = extent_map_.get_blocks(extent_map_.get_extents({block, block}).begin).end - 1;
       continue;
     }
-    const uint64_t address = extent_map_.get_address(block);
+    const uint64_t address = *mapping.own_address;
     const uint64_t begin = std::max(offset, block * kBlockSize);
     const uint64_t byte_count = std::min(end, (block + 1) * kBlockSize) - begin;
     const uint8_t* const data =
@@ -170,11 +172,11 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
       writes.push_back({address, source.data != nullptr ? Block::copy_from(data) : Block::get_zero_block()});
     } else {
       context_.counters.partial_block_writes.add();
-      const auto add_write = [&](size_t, const Block& old) {
-        writes.push_back({address, Block::copy_from(old.data())});
-      };
-      ECVOL_CO_RETURN_IF_ERROR(co_await lane_.read_blocks({&address, 1}, add_write, deadline, /*is_rewritten=*/true));
-      std::memcpy(writes.back().block.data() + begin % kBlockSize, data, byte_count);
+      const Block content = Block::allocate();
+      ECVOL_CO_RETURN_IF_ERROR(
+          co_await read_part(block * kBlockSize, {content.data(), kBlockSize}, deadline, /*is_rewritten=*/true));
+      std::memcpy(content.data() + begin % kBlockSize, data, byte_count);
+      writes.push_back({address, content});
     }
   }
   if (is_large) {
