@@ -54,8 +54,9 @@ Two campaigns through the agent with TLS (seeds 11 and 12) had 815 faults, among
 
 ## Speed
 
-[The manual](../docs/agent.md#speed) has the table. The targets were HAProxy's latency, 100,000 requests/s and 1 GB/s for one volume. Without TLS, the agent meets the first and the last.
-It reached 88,000 reads/s and 81,000 writes/s, which is more than the direct connection did, so fio or the controller was the limit. TLS halves the bandwidth, and which end limits it was not measured.
+[The manual](../docs/agent.md#speed) has the table. The targets were HAProxy's latency, 100,000 requests/s and 1 GB/s for one volume. Without TLS, the medians meet all three.
+One fio job had reached only 88,000 reads/s and 81,000 writes/s, more than on a direct connection. `ecvol-bench load` on a quiet machine showed that the agent was not the limit: its rates of 4 KiB equal the direct ones.
+TLS misses the targets for small writes and for the bandwidth, and which end limits it was not measured.
 
 The worker's own CPU time, under `ecvol-bench load` on an overloaded machine, bounds what it could pass:
 
