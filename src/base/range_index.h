@@ -10,7 +10,7 @@
 
 namespace ecvol {
 
-// `Range` has `begin`, `end` and overlaps(), and is shorter than 2^63. An entry's `Order` is unique among the entries
+// `Range` has `begin`, `end` and overlaps(), and ends before 2^63. An entry's `Order` is unique among the entries
 // of its range, and `Order{}` is the minimum. The entries are sorted by the bit width of their length and then by their
 // begin, so a search looks back by less than twice the length of the entries that it passes.
 template <typename Range, typename Order, typename Value>
@@ -23,6 +23,18 @@ class RangeIndex {
   }
   // Does nothing if there is no such entry.
   void erase_entry(Range range, Order order) { entries_.erase(make_key(range, order)); }
+
+  // A range that contains all entries. Its end may be too high by less than twice the length of an entry.
+  Range get_bounds() const {
+    Range bounds{UINT64_MAX, 0};
+    for (Iterator first = entries_.begin(); first != entries_.end();) {
+      const uint64_t width = first->first.length_width;
+      bounds.begin = std::min(bounds.begin, first->first.begin);
+      first = entries_.lower_bound({width + 1});
+      bounds.end = std::max(bounds.end, std::prev(first)->first.begin + get_max_length(width));
+    }
+    return bounds;
+  }
 
   // Calls `visitor` with the value of each entry that overlaps `range`. It must not change the index.
   template <typename Visitor>
@@ -55,6 +67,7 @@ class RangeIndex {
   };
   using Iterator = typename absl::btree_map<Key, Value>::const_iterator;
 
+  static uint64_t get_max_length(uint64_t width) { return (uint64_t{1} << width) - 1; }
   static Key make_key(Range range, Order order) {
     return {static_cast<uint64_t>(std::bit_width(range.end - range.begin)), range.begin, range.end, order};
   }
@@ -64,8 +77,7 @@ class RangeIndex {
   void search_overlaps(Range range, Handler handle_overlap) const {
     for (Iterator entry = entries_.begin(); entry != entries_.end();) {
       const uint64_t width = entry->first.length_width;
-      const uint64_t max_length = (uint64_t{1} << width) - 1;
-      entry = entries_.lower_bound({width, range.begin - std::min(range.begin, max_length)});
+      entry = entries_.lower_bound({width, range.begin - std::min(range.begin, get_max_length(width))});
       while (entry != entries_.end() && entry->first.length_width == width && entry->first.begin < range.end) {
         const Key& key = entry->first;
         entry = range.overlaps({key.begin, key.end}) ? handle_overlap(entry)

@@ -11,7 +11,6 @@
 #include <atomic>
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <random>
 #include <string>
@@ -20,6 +19,7 @@
 
 #include "base/buffer.h"
 #include "base/executor.h"
+#include "base/spinning_mutex.h"
 #include "base/status.h"
 #include "io/file_descriptor.h"
 
@@ -157,7 +157,7 @@ class EventLoop final : public Executor {
   bool is_stopped_ = false;
   std::atomic<Duration> occupied_duration_{};
 
-  alignas(64) std::mutex remote_mutex_;
+  alignas(64) SpinningMutex remote_mutex_;
   std::vector<Callback> remote_callbacks_;
   std::atomic<bool> has_remote_callbacks_ = false;
   std::atomic<bool> is_sleeping_ = false;

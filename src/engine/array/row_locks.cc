@@ -23,26 +23,30 @@ void RowLocks::remove_blocker(FenceEntry& fence) {
   if (--fence.blocker_count == 0) fence.unblocked.notify_all();
 }
 
-void RowLocks::erase_rows(const FenceEntry& fence, std::vector<uint64_t>& sorted_rows) {
-  const auto end = std::ranges::lower_bound(sorted_rows, fence.range.end);
-  sorted_rows.erase(std::remove_if(std::ranges::lower_bound(sorted_rows, fence.range.begin), end,
-                                   [&](uint64_t row) { return fence.contains(row); }),
-                    end);
+void RowLocks::erase_rows(std::vector<uint64_t>& sorted_rows, absl::FunctionRef<bool(FenceEntry&)> excludes_row) const {
+  // The fences of a rebuild are adjacent, so most rows need no search.
+  const RowRange bounds = fences_.get_bounds();
+  std::erase_if(sorted_rows, [&](uint64_t row) {
+    bool is_excluded = false;
+    if (!bounds.overlaps({row, row + 1})) return false;
+    fences_.visit_overlaps({row, row + 1},
+                           [&](FenceEntry* fence) { is_excluded |= fence->contains(row) && excludes_row(*fence); });
+    return is_excluded;
+  });
 }
 
 void RowLocks::erase_fenced_rows(std::vector<uint64_t>& sorted_rows) {
   const std::lock_guard lock(mutex_);
-  for (const FenceEntry& fence : fences_) erase_rows(fence, sorted_rows);
+  erase_rows(sorted_rows, [](FenceEntry&) { return true; });
 }
 
 RowLocks::BatchLock::BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows) : locks_(locks) {
   ECVOL_CHECK(std::ranges::is_sorted(sorted_rows), sorted_rows.size());
   const std::lock_guard lock(locks_.mutex_);
-  for (FenceEntry& fence : locks_.fences_) {
-    const size_t row_count = sorted_rows.size();
-    if (!fence.admits_destages) erase_rows(fence, sorted_rows);
-    fence.has_delayed_destage |= sorted_rows.size() != row_count;
-  }
+  locks_.erase_rows(sorted_rows, [](FenceEntry& fence) {
+    fence.has_delayed_destage |= !fence.admits_destages;
+    return !fence.admits_destages;
+  });
   entry_ = locks_.batches_.insert(locks_.batches_.end(), {.rows = sorted_rows});
 }
 
@@ -53,14 +57,24 @@ RowLocks::BatchLock::~BatchLock() {
 }
 
 RowLocks::Fence::Fence(RowLocks& locks, RowRange range, std::vector<uint64_t> sorted_rows)
-    : locks_(locks), range_(range) {
-  const std::lock_guard lock(locks_.mutex_);
-  entry_ = locks_.fences_.emplace(locks_.fences_.end());
+    : locks_(locks), entry_(std::make_unique<FenceEntry>()) {
   entry_->range = range;
   entry_->rows = std::move(sorted_rows);
-  entry_->blocker_count = std::count_if(locks_.fences_.begin(), entry_,
-                                        [this](const FenceEntry& fence) { return fence.overlaps(*entry_); });
+  const std::lock_guard lock(locks_.mutex_);
+  entry_->serial = ++locks_.last_serial_;
+  entry_->blocker_count = count_earlier_fences(/*counts_only_admitting=*/false);
+  locks_.fences_.insert_entry(range, entry_->serial, entry_.get());
   add_batch_blockers();
+}
+
+uint32_t RowLocks::Fence::count_earlier_fences(bool counts_only_admitting) const {
+  uint32_t count = 0;
+  locks_.fences_.visit_overlaps(entry_->range, [&](const FenceEntry* fence) {
+    if (fence->serial < entry_->serial && (fence->admits_destages || !counts_only_admitting) &&
+        fence->overlaps(*entry_))
+      ++count;
+  });
+  return count;
 }
 
 void RowLocks::Fence::add_batch_blockers() {
@@ -74,11 +88,11 @@ void RowLocks::Fence::add_batch_blockers() {
 void RowLocks::Fence::release() {
   if (std::exchange(is_released_, true)) return;
   const std::lock_guard lock(locks_.mutex_);
-  for (auto later = std::next(entry_); later != locks_.fences_.end(); ++later) {
-    if (later->overlaps(*entry_)) remove_blocker(*later);
-  }
+  locks_.fences_.erase_entry(entry_->range, entry_->serial);
+  locks_.fences_.visit_overlaps(entry_->range, [this](FenceEntry* fence) {
+    if (fence->serial > entry_->serial && fence->overlaps(*entry_)) remove_blocker(*fence);
+  });
   for (BatchEntry& batch : locks_.batches_) std::erase(batch.blocked_fences, &*entry_);
-  locks_.fences_.erase(entry_);
 }
 
 Task<> RowLocks::Fence::wait_until_exclusive() {
@@ -96,9 +110,7 @@ Task<bool> RowLocks::Fence::wait_until_exclusive(TimePoint deadline) {
 
 bool RowLocks::Fence::try_run_admitted(const std::function<void()>& action) {
   const std::lock_guard lock(locks_.mutex_);
-  const auto admitting_count = std::count_if(locks_.fences_.begin(), entry_, [this](const FenceEntry& fence) {
-    return fence.admits_destages && fence.overlaps(*entry_);
-  });
+  const uint32_t admitting_count = count_earlier_fences(/*counts_only_admitting=*/true);
   if (admitting_count != entry_->blocker_count) return false;
   action();
   return true;
@@ -106,8 +118,7 @@ bool RowLocks::Fence::try_run_admitted(const std::function<void()>& action) {
 
 bool RowLocks::Fence::is_behind_fence() const {
   const std::lock_guard lock(locks_.mutex_);
-  return std::any_of(locks_.fences_.begin(), entry_,
-                     [this](const FenceEntry& fence) { return fence.overlaps(*entry_); });
+  return count_earlier_fences(/*counts_only_admitting=*/false) != 0;
 }
 
 bool RowLocks::Fence::has_delayed_destage() const {

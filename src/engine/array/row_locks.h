@@ -1,12 +1,16 @@
 // Keeps destage and the window walkers off each other's rows (R2).
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <list>
-#include <mutex>
+#include <memory>
 #include <vector>
 
+#include "base/range_index.h"
 #include "base/scope.h"
+#include "base/spinning_mutex.h"
 #include "engine/format/layout.h"
 
 namespace ecvol {
@@ -19,6 +23,7 @@ class RowLocks {
     bool contains_any(std::span<const uint64_t> sorted_rows) const;
     bool overlaps(const FenceEntry& other) const;
 
+    uint64_t serial = 0;  // In the order of creation.
     RowRange range;
     std::vector<uint64_t> rows;  // Empty if all of `range` is fenced.
     bool admits_destages = false;
@@ -56,7 +61,7 @@ class RowLocks {
     ~Fence() { release(); }
     // Only get_range() may be called afterwards.
     void release();
-    RowRange get_range() const { return range_; }
+    RowRange get_range() const { return entry_->range; }
     // Every holder lets go when the scope stops, so this always ends.
     Task<> wait_until_exclusive();
     // Returns false if the fence is not exclusive at `deadline`.
@@ -71,12 +76,12 @@ class RowLocks {
     Task<> exclude_destages();
 
    private:
-    // The mutex is held.
+    // The mutex is held for both.
+    uint32_t count_earlier_fences(bool counts_only_admitting) const;
     void add_batch_blockers();
 
     RowLocks& locks_;
-    const RowRange range_;
-    std::list<FenceEntry>::iterator entry_;
+    const std::unique_ptr<FenceEntry> entry_;
     bool is_released_ = false;
   };
 
@@ -84,10 +89,13 @@ class RowLocks {
 
  private:
   static void remove_blocker(FenceEntry& fence);
-  static void erase_rows(const FenceEntry& fence, std::vector<uint64_t>& sorted_rows);
+  // Erases each row for which `excludes_row` holds of a fence that contains it. It is called for all such fences. The
+  // mutex is held.
+  void erase_rows(std::vector<uint64_t>& sorted_rows, absl::FunctionRef<bool(FenceEntry&)> excludes_row) const;
 
-  std::mutex mutex_;
-  std::list<FenceEntry> fences_;  // In the order of their creation.
+  SpinningMutex mutex_;
+  RangeIndex<RowRange, uint64_t, FenceEntry*> fences_;
+  uint64_t last_serial_ = 0;
   std::list<BatchEntry> batches_;
 };
 

@@ -4,10 +4,10 @@
 #include <atomic>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/spinning_mutex.h"
 #include "engine/journal/fragment.h"
 #include "engine/journal/segment_map.h"
 #include "engine/membership/membership.h"
@@ -141,7 +141,7 @@ class JournalSpace final : public JournalTracker {
     void end_chains();
     void add_free_segment(uint32_t segment);
 
-    mutable std::mutex mutex;
+    mutable SpinningMutex mutex;
     std::optional<Uuid> disk_uuid;  // Of the disk whose segments these are.
     std::atomic<SessionId> session_id = kNoSession;
     std::atomic<uint32_t> free_count = 0;
@@ -167,7 +167,7 @@ class JournalSpace final : public JournalTracker {
   std::atomic<bool> rotates_lanes_;
   std::atomic<TimePoint> hold_end_time_ = TimePoint::min();
   alignas(64) std::atomic<uint64_t> reserved_block_count_ = 0;
-  mutable std::mutex states_mutex_;  // For the fields below.
+  mutable SpinningMutex states_mutex_;  // For the fields below.
   std::vector<JournalState> states_;
   JournalRegionState region_state_;
   uint64_t erasure_request_count_ = 0;

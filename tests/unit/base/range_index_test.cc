@@ -36,9 +36,11 @@ TEST(RangeIndexTest, SearchesAgreeWithAScan) {
     }
     const TestRange query = draw_range();
     const uint64_t end_order = order - random() % std::min<uint64_t>(order + 1, 60);
+    const TestRange bounds = index.get_bounds();
     std::vector<uint64_t> expected_overlaps;
     std::map<std::pair<uint64_t, uint64_t>, uint64_t> last_orders;
     for (const auto& [entry_order, range] : ranges) {
+      ASSERT_TRUE(bounds.begin <= range.begin && range.end <= bounds.end);
       if (!range.overlaps(query)) continue;
       expected_overlaps.push_back(entry_order);
       if (entry_order < end_order) last_orders[{range.begin, range.end}] = entry_order;
