@@ -139,6 +139,7 @@ void EventLoop::run() {
     complete_operations();
     run_timers();
     run_callbacks();
+    submit_operations();
     run_batch_handlers();
     if (!options_.is_cooperative) add_occupied_duration(get_time() - start_time);
     run_background_handlers();
@@ -365,8 +366,11 @@ void EventLoop::run_callbacks() {
 void EventLoop::run_batch_handlers() {
   const size_t handler_count = batch_handlers_.size();
   if (handler_count != 0) background_only_count_ = 0;
-  for (size_t index = 0; index < handler_count; ++index) {
-    if (BatchHandler* const handler = std::exchange(batch_handlers_[index], nullptr)) {
+  for (const bool sends_requests : {true, false}) {
+    for (size_t index = 0; index < handler_count; ++index) {
+      BatchHandler* const handler = batch_handlers_[index];
+      if (handler == nullptr || handler->sends_requests_ != sends_requests) continue;
+      batch_handlers_[index] = nullptr;
       handler->is_scheduled_ = false;
       handler->process_batch();
     }

@@ -1,7 +1,8 @@
 // The production Executor: socket readiness, io_uring operations, timers and posted callbacks on one thread.
 //
 // One iteration handles I/O events, then expired timers, then the callbacks posted so far, and finally the batch
-// handlers, which send everything that the iteration produced. Background handlers come last and take turns for a
+// handlers, which send everything that the iteration produced. Requests leave first, so that the disks work on them
+// while the replies are being sent. Background handlers come last and take turns for a
 // limited time, so bulk transfers can share a thread with small requests.
 //
 // Sockets are watched with epoll: an io_uring poll keeps a killed process's sockets open for several milliseconds,
@@ -53,12 +54,14 @@ class BatchHandler {
   virtual void process_batch() = 0;
 
  protected:
-  explicit BatchHandler(bool is_background = false) : is_background_(is_background) {}
+  explicit BatchHandler(bool is_background = false, bool sends_requests = false)
+      : is_background_(is_background), sends_requests_(sends_requests) {}
   bool is_background() const { return is_background_; }
 
  private:
   friend class EventLoop;
   const bool is_background_;
+  const bool sends_requests_;
   bool is_scheduled_ = false;
 };
 
@@ -110,7 +113,7 @@ class EventLoop final : public Executor {
   // How many bytes a background handler should transfer in one turn: few, if it may be delaying something else.
   size_t get_background_turn_size() const;
 
-  // Returns a submission entry for one io_uring_prep_*() call, which is submitted at the end of this iteration. The
+  // Returns a submission entry for one io_uring_prep_*() call, which is submitted in this iteration. The
   // caller leaves its user data alone and keeps `operation` alive until it completes.
   io_uring_sqe* prepare_operation(RingOperation& operation);
   // Pins `buffer`, which the kernel otherwise does for each operation, and returns its index for fixed reads and

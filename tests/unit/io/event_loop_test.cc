@@ -1,6 +1,8 @@
 #include "io/event_loop.h"
 
+#include <fcntl.h>
 #include <liburing.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include "unit/io/test_support.h"
@@ -109,8 +111,8 @@ TEST(EventLoopTest, CallsABatchHandlerOncePerIteration) {
 }
 
 struct RepeatingHandler final : BatchHandler {
-  RepeatingHandler(char letter, bool is_background, std::string& log)
-      : BatchHandler(is_background), name(letter), calls(log) {}
+  RepeatingHandler(char letter, bool is_background, std::string& log, bool sends_requests = false)
+      : BatchHandler(is_background, sends_requests), name(letter), calls(log) {}
   void process_batch() override {
     calls += name;
     if (++call_count < 3) EventLoop::get_current().schedule_batch(*this);
@@ -133,6 +135,36 @@ TEST(EventLoopTest, BackgroundHandlersTakeTurnsAfterTheOthersAndDoNotStarve) {
     loop.get_loop().cancel_batch(cancelled);
   });
   EXPECT_TRUE(wait_until([&] { return loop.run_function([&] { return calls; }) == "FaFbFabab"; }));
+}
+
+TEST(EventLoopTest, SendsRequestsBeforeRepliesInEachIteration) {
+  TestLoop loop;
+  std::string calls;
+  RepeatingHandler replies('r', false, calls);
+  RepeatingHandler requests('Q', false, calls, /*sends_requests=*/true);
+  loop.run_function([&] {
+    for (RepeatingHandler* handler : {&replies, &requests}) loop.get_loop().schedule_batch(*handler);
+  });
+  EXPECT_TRUE(wait_until([&] { return loop.run_function([&] { return calls; }) == "QrQrQr"; }));
+}
+
+TEST(EventLoopTest, SubmitsRingOperationsBeforeTheBatchHandlers) {
+  struct Probe final : RingOperation, BatchHandler {
+    void complete_operation(int /*result*/) override { is_complete = true; }
+    // The submission itself closes the descriptor.
+    void process_batch() override { was_submitted = fcntl(descriptor, F_GETFD) < 0; }
+    int descriptor = -1;
+    bool was_submitted = false;
+    std::atomic<bool> is_complete = false;
+  } probe;
+  TestLoop loop;
+  loop.run_function([&] {
+    probe.descriptor = eventfd(0, EFD_CLOEXEC);
+    io_uring_prep_close(loop.get_loop().prepare_operation(probe), probe.descriptor);
+    loop.get_loop().schedule_batch(probe);
+  });
+  ASSERT_TRUE(wait_until([&] { return probe.is_complete.load(); }));
+  EXPECT_TRUE(probe.was_submitted);
 }
 
 TEST(EventLoopTest, CompletesMoreRingOperationsThanTheRingHolds) {
