@@ -10,14 +10,14 @@ function(ecvol_install_output destination name)
   install(FILES ${path} DESTINATION ${destination})
 endfunction()
 
-foreach(program ecvol ecvold ecvol-disk ecvol-bench)
+foreach(program ecvol ecvold ecvol-disk ecvol-diskd ecvol-bench)
   ecvol_install_output(${CMAKE_INSTALL_MANDIR}/man1 ${program}.1.gz ${Python3_EXECUTABLE}
                        ${CMAKE_CURRENT_SOURCE_DIR}/generate_man_page.py $<TARGET_FILE:${program}>)
 endforeach()
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ecvol.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME ecvol-local.1.gz)
 ecvol_install_output(${CMAKE_INSTALL_DATADIR}/bash-completion/completions ecvol $<TARGET_FILE:ecvol> completion bash)
 
-install(FILES ecvold.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
+install(FILES diskd.toml ecvold.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
 install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol/prometheus)
 install(DIRECTORY grafana DESTINATION ${CMAKE_INSTALL_DATADIR}/ecvol)
 install(DIRECTORY DESTINATION /etc/ecvol)

@@ -19,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 
 struct OfflineOptions {
   std::vector<std::string> addresses;
+  std::string psk_file;
   FormatOptions format;
   bool accepts_data_loss = false;
 };
@@ -54,10 +55,12 @@ class ProgressPrinter {
 // Awaits start_operation(connector, addresses, progress_handler) on an event loop. A timeout ends the process, because
 // the operations cannot be cancelled.
 template <typename Report, typename StartOperation>
-Result<Report> run_disk_operation(const CommandContext& context, std::vector<std::string> addresses,
+Result<Report> run_disk_operation(const CommandContext& context, const OfflineOptions& options,
                                   StartOperation start_operation) {
+  std::vector<std::string> addresses = options.addresses;
   for (std::string& address : addresses) address = resolve_disk_address(address);
   SystemDiskConnector connector;
+  ECVOL_RETURN_IF_ERROR(connector.load_key(options.psk_file));
   ProgressPrinter printer;
   const Result<std::unique_ptr<EventLoopThread>> thread = EventLoopThread::start();
   ECVOL_RETURN_IF_ERROR(thread.status());
@@ -75,7 +78,7 @@ Result<Report> run_disk_operation(const CommandContext& context, std::vector<std
 
 Status run_format(const CommandContext& context, const OfflineOptions& options) {
   const Result<FormatReport> report = run_disk_operation<FormatReport>(
-      context, options.addresses, [&](DiskConnector& connector, const auto& addresses, ProgressHandler handler) {
+      context, options, [&](DiskConnector& connector, const auto& addresses, ProgressHandler handler) {
         return format_set(connector, addresses, options.format, std::move(handler));
       });
   ECVOL_RETURN_IF_ERROR(report.status());
@@ -90,7 +93,7 @@ Status run_format(const CommandContext& context, const OfflineOptions& options) 
 }
 
 Status run_check(CommandContext& context, const OfflineOptions& options) {
-  const Result<CheckReport> report = run_disk_operation<CheckReport>(context, options.addresses, check_set);
+  const Result<CheckReport> report = run_disk_operation<CheckReport>(context, options, check_set);
   ECVOL_RETURN_IF_ERROR(report.status());
   std::string text = fmt::format("Checked {}: ", format_count(report->checked_row_count, "row"));
   if (report->mismatched_row_count == 0 && report->bad_block_count != 0) {
@@ -126,7 +129,7 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
 
 Status run_adopt(const CommandContext& context, const OfflineOptions& options) {
   const Result<AdoptionReport> report = run_disk_operation<AdoptionReport>(
-      context, options.addresses, [&](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
+      context, options, [&](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
         return adopt_set(connector, addresses, options.accepts_data_loss);
       });
   ECVOL_RETURN_IF_ERROR(report.status());
@@ -211,7 +214,7 @@ Task<Result<DiskDescription>> examine_any_disk(DiskConnector& connector, std::st
 
 Status run_examine(const CommandContext& context, const OfflineOptions& options) {
   const Result<DiskDescription> disk = run_disk_operation<DiskDescription>(
-      context, options.addresses, [](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
+      context, options, [](DiskConnector& connector, const auto& addresses, const ProgressHandler&) {
         return examine_any_disk(connector, addresses.front());
       });
   ECVOL_RETURN_IF_ERROR(disk.status());
@@ -238,6 +241,9 @@ void add_layout_options(CLI::App& command, FormatOptions& options) {
 void add_offline_commands(CLI::App& app, CommandContext& context) {
   const auto options = std::make_shared<OfflineOptions>();
   const auto add_disk_arguments = [&](CLI::App& command) {
+    command.add_option("--disk-psk-file", options->psk_file, "The key of the disk servers")
+        ->type_name("FILE")
+        ->envname("ECVOL_DISK_PSK_FILE");
     return command.add_option("DISK", options->addresses, "nbd://HOST:PORT, or the path of a block device")->required();
   };
 

@@ -43,6 +43,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
   const auto payload_limit = make_size_codec(kNbdMaxPayloadSize);
   return {
       bind_list_setting("disks", configuration.disks),
+      bind_setting("disk_psk_file", configuration.disk_psk_file, make_text_codec()),
       bind_setting("listen", configuration.listen_address, make_address_codec(/*is_empty_allowed=*/false)),
       bind_setting("socket", configuration.socket_path, make_text_codec()),
       bind_setting("state_directory", configuration.state_directory, make_text_codec()),

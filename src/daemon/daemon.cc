@@ -128,6 +128,7 @@ Daemon::~Daemon() {
 }
 
 Status Daemon::start_services() {
+  ECVOL_RETURN_IF_ERROR(connector_.load_key(configuration_.disk_psk_file));
   Result<Listener> nbd_listener = listen_for_clients(configuration_);
   ECVOL_RETURN_IF_ERROR(nbd_listener.status());
   Result<Listener> monitoring_listener = Listener();

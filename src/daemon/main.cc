@@ -7,6 +7,7 @@
 #include "admin/disk_arguments.h"
 #include "daemon/daemon.h"
 #include "daemon/memory_limit.h"
+#include "drivers/system/system_connector.h"
 #include "io/connection_log.h"
 #include "nbd/tls.h"
 
@@ -39,6 +40,7 @@ void add_options(CLI::App& app, ConfigurationSource& source) {
       ->type_name("PATH");
   add_setting_option("--http-listen", "http_listen", "Serve /health, /metrics and /v1/status over HTTP")
       ->type_name("HOST:PORT");
+  add_setting_option("--disk-psk-file", "disk_psk_file", "The key of the disk servers")->type_name("FILE");
   app.add_flag_callback(
       "--allow-remote", [&source] { source.overrides.emplace_back("access.anonymous=all"); },
       "Give clients without credentials, from any address, access to every volume");
@@ -63,6 +65,8 @@ int run_program(int argument_count, char** arguments) {
   Result<Configuration> configuration = load_configuration(source);
   if (!configuration.ok()) return report_error(configuration.status(), kExitUsage);
   if (const Status status = nbd::load_tls_credentials(configuration->nbd.tls).status(); !status.ok())
+    return report_error(status, kExitUsage);
+  if (const Status status = SystemDiskConnector().load_key(configuration->disk_psk_file); !status.ok())
     return report_error(status, kExitUsage);
   // A failed name lookup may be transient, so it is no error of the configuration.
   if (const Status status = resolve_listen_address(*configuration).status(); absl::IsPermissionDenied(status))

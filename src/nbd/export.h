@@ -71,6 +71,8 @@ class NbdExport {
   // Must be an EventLoop. The connection moves there after the handshake.
   virtual Executor& get_executor() const = 0;
   virtual NbdExportProperties get_properties() const { return {}; }
+  // Unless empty, the NBD_INFO_DESCRIPTION. Any executor may call it.
+  virtual std::string get_description() const { return {}; }
 
   // For an export that has several names: the one under which its connections are listed and their memory is limited.
   virtual std::optional<std::string> get_canonical_name() const { return std::nullopt; }
@@ -80,6 +82,8 @@ class NbdExport {
   // `transport` is valid between these two calls. The result is null if the export needs no order between connections.
   virtual std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) { return nullptr; }
   virtual void handle_close(NbdCloseCause /*cause*/) {}
+  // The connection has closed while requests run. They get no reply, and handle_close() waits for them.
+  virtual void abandon_requests() {}
 
   // Every request but a flush passes one of these two before it starts. One request that modifies the export and one
   // that does not may wait at a time. The connection is not read while the former waits.

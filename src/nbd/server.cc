@@ -213,7 +213,6 @@ class NbdServer::Implementation {
                                                 {.provider = &provider_,
                                                  .tls_credentials = tls_credentials_,
                                                  .is_tls_required = is_tls_required_,
-                                                 .description = options_.description,
                                                  .deadline = get_time() + options_.handshake_timeout});
     } else {
       session = status;

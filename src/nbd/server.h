@@ -14,7 +14,6 @@
 namespace ecvol {
 
 struct NbdServerOptions {
-  std::string description;  // Unless empty, the NBD_INFO_DESCRIPTION of every export.
   NbdTlsOptions tls;
   size_t max_connection_count = 8192;
   Duration handshake_timeout = 10s;

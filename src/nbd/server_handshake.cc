@@ -238,8 +238,9 @@ class Handshake {
     add_reply(kRepInfo,
               encode_messages(Uint16(kInfoBlockSize), Uint32(1), Uint32(kBlockSize), Uint32(kNbdMaxPayloadSize)));
     if (is_name_requested) add_reply(kRepInfo, encode_messages(Uint16(kInfoName)) + name);
-    if (is_description_requested && !options_.description.empty()) {
-      add_reply(kRepInfo, encode_messages(Uint16(kInfoDescription)) + options_.description);
+    if (const std::string description = (*handle)->get_description();
+        is_description_requested && !description.empty()) {
+      add_reply(kRepInfo, encode_messages(Uint16(kInfoDescription)) + description);
     }
     if (option_ == kOptGo) select_export(name, std::move(*handle));
     co_return add_final_reply(kRepAck);

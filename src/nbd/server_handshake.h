@@ -22,7 +22,6 @@ struct HandshakeOptions {
   NbdExportProvider* provider = nullptr;
   std::shared_ptr<const TlsCredentials> tls_credentials;  // Null if TLS is not offered.
   bool is_tls_required = false;
-  std::string description;
   TimePoint deadline;
 };
 

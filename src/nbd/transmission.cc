@@ -94,6 +94,7 @@ void Transmission::close() {
   loop_.cancel_batch(*this);
   if (transfer_timer_) loop_.cancel_timer(*transfer_timer_);
   if (drain_timer_) loop_.cancel_timer(*drain_timer_);
+  if (running_operation_count_ != 0) session_.export_handle->abandon_requests();
   finished_.notify_all();
 }
 

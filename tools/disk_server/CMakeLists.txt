@@ -1,2 +1,2 @@
-ecvol_add_library(disk_server ecvol_nbd_disk)
+ecvol_add_library(disk_server ecvol_disk_service)
 ecvol_add_program(ecvol-disk ecvol_disk_server ecvol_command_line)

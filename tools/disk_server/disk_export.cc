@@ -29,11 +29,12 @@ Duration get_max_extra_delay(TrafficClass traffic_class) {
 }  // namespace
 
 DiskExport::DiskExport(DiskDevice& device, EventLoop& loop, TrafficClass traffic_class,
-                       std::optional<uint64_t> generation)
+                       std::optional<uint64_t> generation, std::string description)
     : device_(device),
       loop_(loop),
       traffic_class_(traffic_class),
       generation_(generation),
+      description_(std::move(description)),
       completions_(get_max_extra_delay(traffic_class)) {
   if (generation && device.volatile_cache != nullptr)
     device.volatile_cache->adopt_earlier_blocks(*generation, unflushed_blocks_);

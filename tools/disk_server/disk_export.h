@@ -28,11 +28,13 @@ struct DiskDevice {
 class DiskExport final : public NbdExport {
  public:
   // `generation` is the reservation's, and is absent for a read-only connection.
-  DiskExport(DiskDevice& device, EventLoop& loop, TrafficClass traffic_class, std::optional<uint64_t> generation);
+  DiskExport(DiskDevice& device, EventLoop& loop, TrafficClass traffic_class, std::optional<uint64_t> generation,
+             std::string description);
 
   uint64_t get_size() const override { return device_.file->get_size(); }
   Executor& get_executor() const override { return loop_; }
   NbdExportProperties get_properties() const override;
+  std::string get_description() const override { return description_; }
   void handle_close(NbdCloseCause /*cause*/) override { is_closed_ = true; }
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override;
   Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override;
@@ -59,6 +61,7 @@ class DiskExport final : public NbdExport {
   EventLoop& loop_;
   const TrafficClass traffic_class_;
   const std::optional<uint64_t> generation_;
+  const std::string description_;
   std::atomic<bool> is_closed_ = false;
   CompletionScheduler completions_;
   VolatileCache::BlockSet unflushed_blocks_;

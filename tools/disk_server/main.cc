@@ -1,14 +1,14 @@
 // ecvol-disk: serves one sparse file as a stand-in for an NVMe drive.
 #include <absl/strings/str_join.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <map>
 
 #include "base/units.h"
+#include "command_line/choice_option.h"
 #include "command_line/parsed_option.h"
+#include "disk_service/disk_program.h"
 #include "tools/disk_server/control_client.h"
 #include "tools/disk_server/disk_server.h"
 
@@ -24,13 +24,6 @@ int report_status(const Status& status) {
   return kExitFailure;
 }
 
-template <typename T>
-CLI::Option* add_choice_option(CLI::App& app, const std::string& name, T& target, std::map<std::string, T> choices,
-                               const std::string& description) {
-  const auto store_value = [&target, choices](const std::string& text) { target = choices.at(text); };
-  return app.add_option_function<std::string>(name, store_value, description)->check(CLI::IsMember(choices));
-}
-
 void add_disk_options(CLI::App& app, DiskServerOptions& options) {
   app.add_option("--file", options.file_path, "The disk's content; created as a sparse file if it is missing")
       ->type_name("PATH");
@@ -40,9 +33,9 @@ void add_disk_options(CLI::App& app, DiskServerOptions& options) {
   bind_parsed_option(app, "--store-size", parse_size, options.store_size,
                      "Compress periodic and sparse blocks into a file of this size, to test disks of several TB")
       ->type_name("SIZE");
-  app.add_option("--listen", options.listen_address, "Where to serve NBD")->type_name("HOST:PORT");
-  app.add_flag("--allow-remote", options.allow_remote,
-               "Listen on an address other than loopback; whoever can connect can read and write the disk");
+  app.add_flag(
+      "--allow-remote", options.service.allow_remote,
+      "Listen on an address other than loopback without a key; whoever can connect can read and write the disk");
   add_choice_option(app, "--profile", options.profile,
                     {{"none", DiskProfile::kNone}, {"nvme", DiskProfile::kNvme}, {"sata", DiskProfile::kSata}},
                     "Latency and throughput limits to inject (default: none)");
@@ -57,46 +50,14 @@ void add_disk_options(CLI::App& app, DiskServerOptions& options) {
   app.add_option("--control", options.control_socket_path, "Unix socket for fault injection")->type_name("SOCKET");
 }
 
-void add_thread_options(CLI::App& app, DiskServerOptions& options) {
-  CLI::App& group = *app.add_option_group("Threads");
-  for (const auto& [name, count] : {std::pair{"foreground", &options.foreground_thread_count},
-                                    {"destage", &options.destage_thread_count},
-                                    {"bulk", &options.bulk_thread_count}}) {
-    group.add_option(fmt::format("--{}-threads", name), *count, fmt::format("Threads for {} connections", name))
-        ->check(CLI::Range(count == &options.foreground_thread_count ? 1 : 0, 64))
-        ->capture_default_str();
-  }
-  bind_parsed_option(group, "--poll", parse_duration, options.foreground_poll_duration,
-                     fmt::format("Longest busy wait of a foreground thread; 0 disables polling (default: {}us)",
-                                 options.foreground_poll_duration / 1us))
-      ->type_name("DURATION");
-  add_choice_option(
-      group, "--bulk-policy", options.bulk_policy,
-      {{"normal", SchedulingPolicy::kNormal}, {"batch", SchedulingPolicy::kBatch}, {"idle", SchedulingPolicy::kIdle}},
-      "Scheduling policy of the bulk threads (default: batch)");
-  group.add_option("--foreground-cpus", options.foreground_cpus, "Comma-separated CPUs of the foreground threads")
-      ->delimiter(',');
-  group
-      .add_option("--background-cpus", options.background_cpus, "Comma-separated CPUs of the destage and bulk threads")
-      ->delimiter(',');
-}
-
 Status serve_disk(const DiskServerOptions& options) {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("ecvol-disk"));
-  raise_descriptor_limit();
+  prepare_disk_process("ecvol-disk");
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is then an error like a full file system.
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGINT);
-  sigaddset(&stop_signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-
   const Result<std::unique_ptr<DiskServer>> server = DiskServer::start(options);
   if (!server.ok()) return server.status();
   spdlog::info("serving {} ({}) on nbd://{}", options.file_path, format_size((*server)->get_size()),
                format_address((*server)->get_address()));
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  wait_for_stop_signal();
   return (*server)->stop();
 }
 
@@ -115,7 +76,7 @@ int main(int argument_count, char** arguments) {
   app.set_version_flag("--version", "ecvol-disk " ECVOL_VERSION);
   DiskServerOptions options;
   add_disk_options(app, options);
-  add_thread_options(app, options);
+  add_service_options(app, options.service);
 
   std::string socket_path;
   std::vector<std::string> words;
@@ -128,7 +89,7 @@ int main(int argument_count, char** arguments) {
   try {
     app.parse(argument_count, arguments);
     if (!control.parsed() && options.file_path.empty()) throw CLI::RequiredError("--file");
-    if (!control.parsed() && options.listen_address.empty()) throw CLI::RequiredError("--listen");
+    if (!control.parsed() && options.service.listen_address.empty()) throw CLI::RequiredError("--listen");
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitUsage;
   }

@@ -1,4 +1,4 @@
-// How a connection to an ecvol-disk process states its access and traffic class: in the NBD export name.
+// How a connection to a disk server states its access and traffic class: in the NBD export name.
 //
 //   read-only/CLASS    reserve/CLASS/KEY    join/CLASS/KEY
 //
@@ -10,9 +10,6 @@
 #include "engine/disk/disk.h"
 
 namespace ecvol {
-
-// The NBD_INFO_DESCRIPTION of a server that interprets these export names.
-inline constexpr std::string_view kDiskServerDescription = "ecvol-disk";
 
 std::string format_export_name(const DiskConnectOptions& options);
 // The result has the default timeout.

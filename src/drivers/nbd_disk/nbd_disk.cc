@@ -1,5 +1,6 @@
 #include "drivers/nbd_disk/nbd_disk.h"
 
+#include "drivers/nbd_disk/disk_description.h"
 #include "drivers/nbd_disk/export_name.h"
 #include "nbd/client.h"
 
@@ -48,8 +49,10 @@ class ForwardedRequest final : public NbdRequest {
 
 class NbdDiskConnection final : public DiskConnection {
  public:
-  explicit NbdDiskConnection(std::unique_ptr<NbdClient> client) : client_(std::move(client)) {}
+  NbdDiskConnection(std::unique_ptr<NbdClient> client, DriveIdentity drive)
+      : client_(std::move(client)), drive_(std::move(drive)) {}
   uint64_t get_size() const override { return client_->get_size(); }
+  DriveIdentity get_drive_identity() const override { return drive_; }
   bool can_stream_reads() const override { return true; }
   bool can_scatter() const override { return true; }
   bool is_lost() const override { return !client_->is_connected(); }
@@ -58,23 +61,38 @@ class NbdDiskConnection final : public DiskConnection {
 
  private:
   std::unique_ptr<NbdClient> client_;
+  const DriveIdentity drive_;
 };
+
+// For the engine, kPermissionDenied means that another controller or process holds the disk.
+Status convert_handshake_error(const Status& error, const DiskConnectOptions& options, bool has_key) {
+  if (absl::IsUnauthenticated(error)) {
+    return make_error(ErrorCode::kUnavailable, "{}; the disk server does not have the key of disk_psk_file",
+                      get_message(error));
+  }
+  if (absl::IsPermissionDenied(error) && !has_key && options.access == DiskAccess::kReadOnly) {
+    return make_error(ErrorCode::kUnavailable, "{}; name the key with disk_psk_file or --disk-psk-file",
+                      get_message(error));
+  }
+  return absl::IsNotFound(error) ? make_error(ErrorCode::kUnavailable, "not a usable disk: {}", get_message(error))
+                                 : error;
+}
 
 }  // namespace
 
-Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address, DiskConnectOptions options) {
+Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address, DiskConnectOptions options,
+                                                               std::shared_ptr<const nbd::TlsCredentials> credentials) {
   Result<std::unique_ptr<NbdClient>> client =
       co_await NbdClient::connect(address, {.export_name = format_export_name(options),
                                             .timeout = options.timeout,
-                                            .is_background = options.traffic_class == TrafficClass::kBulk});
+                                            .is_background = options.traffic_class == TrafficClass::kBulk,
+                                            .tls = {.credentials = credentials}});
+  if (!client.ok()) co_return convert_handshake_error(client.status(), options, credentials != nullptr);
+  std::optional<DriveIdentity> drive = parse_disk_description((*client)->get_description());
+  if (drive) co_return std::make_unique<NbdDiskConnection>(*std::move(client), *std::move(drive));
   // Other NBD servers may accept any export name, and would then not enforce the reservation.
-  if (client.ok() && (*client)->get_description() != kDiskServerDescription) {
-    client =
-        make_error(ErrorCode::kNotFound, "{}: the NBD server does not support reservations", format_host_port(address));
-  }
-  if (client.ok()) co_return std::make_unique<NbdDiskConnection>(std::move(*client));
-  if (client.status().code() != ErrorCode::kNotFound) co_return client.status();
-  co_return make_error(ErrorCode::kUnavailable, "not a usable ecvol-disk process: {}", get_message(client.status()));
+  co_return make_error(ErrorCode::kUnavailable, "not a usable disk: {}: the NBD server does not support reservations",
+                       format_host_port(address));
 }
 
 }  // namespace ecvol

@@ -14,12 +14,19 @@ Result<HostPort> parse_nbd_disk_address(std::string address) {
   return parse_host_port(std::string_view(address).substr(std::min(kNbdScheme.size(), address.size())));
 }
 
+Status SystemDiskConnector::load_key(const std::string& psk_file) {
+  Result<std::shared_ptr<const nbd::TlsCredentials>> credentials =
+      nbd::load_client_tls_credentials({.psk_file = psk_file});
+  if (credentials.ok()) credentials_ = *credentials;
+  return credentials.status();
+}
+
 Task<Result<std::unique_ptr<DiskConnection>>> SystemDiskConnector::connect_disk(std::string address,
                                                                                 DiskConnectOptions options) {
   if (address.starts_with('/')) co_return co_await block_device_connector_.connect_disk(address, options);
   const Result<HostPort> host_port = parse_nbd_disk_address(address);
   if (!host_port.ok()) co_return host_port.status();
-  co_return co_await connect_nbd_disk(*host_port, options);
+  co_return co_await connect_nbd_disk(*host_port, options, credentials_);
 }
 
 }  // namespace ecvol

@@ -4,16 +4,21 @@
 #include "drivers/block_device/block_device_connector.h"
 #include "engine/disk/disk.h"
 #include "io/socket.h"
+#include "nbd/tls.h"
 
 namespace ecvol {
 
 // For an address that is not an absolute path.
 Result<HostPort> parse_nbd_disk_address(std::string address);
 
-// An address is nbd://HOST:PORT for an ecvol-disk process, or the absolute path of a local block device.
+// An address is nbd://HOST:PORT for a disk server, or the absolute path of a local block device.
 // connect_disk() must be awaited on an EventLoop.
 class SystemDiskConnector final : public DiskConnector {
  public:
+  // Connections to disk servers then use TLS with the file's only key. An empty path selects plain text. Call it before
+  // the first connection.
+  Status load_key(const std::string& psk_file);
+
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
   std::string resolve_path(const std::string& address) override {
     return block_device_connector_.resolve_path(address);
@@ -27,6 +32,7 @@ class SystemDiskConnector final : public DiskConnector {
 
  private:
   BlockDeviceConnector block_device_connector_;
+  std::shared_ptr<const nbd::TlsCredentials> credentials_;
 };
 
 }  // namespace ecvol

@@ -57,6 +57,9 @@ struct DriveIdentity {
   std::string model;
   std::string serial_number;
   std::string slot;  // The name of the PCIe slot or of the enclosure's bay.
+  // The failure domains that a disk server reports. Both are empty for a local drive.
+  std::string server{};
+  std::string rack{};
 
   bool operator==(const DriveIdentity&) const = default;
 };

@@ -1,1 +1,1 @@
-ecvol_add_test(disk_contract ecvol_cluster ecvol_simulator ecvol_system_disks)
+ecvol_add_test(disk_contract ecvol_cluster ecvol_diskd ecvol_simulator ecvol_system_disks)

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <fstream>
 
+#include "diskd/drive_server.h"
 #include "drivers/system/system_connector.h"
 #include "engine/disk/split_request.h"
 #include "simulator/simulated_disk.h"
@@ -59,9 +61,9 @@ class SystemBackend : public Backend {
  protected:
   virtual std::string get_address() const = 0;
   const TemporaryDirectory directory_{"/dev/shm"};
+  SystemDiskConnector connector_;
 
  private:
-  SystemDiskConnector connector_;
   TestLoop loop_;
 };
 
@@ -83,12 +85,12 @@ class NbdBackend final : public SystemBackend {
   std::string get_address() const override { return "nbd://" + format_address(server_->get_address()); }
   const std::unique_ptr<DiskServer> server_ = DiskServer::start({.file_path = directory_.get_path("disk"),
                                                                  .size = kDiskSize,
-                                                                 .listen_address = "127.0.0.1:0",
-                                                                 .control_socket_path = directory_.get_path("control")})
+                                                                 .control_socket_path = directory_.get_path("control"),
+                                                                 .service = {.listen_address = "127.0.0.1:0"}})
                                                   .value();
 };
 
-class BlockDeviceBackend final : public SystemBackend {
+class BlockDeviceBackend : public SystemBackend {
  public:
   BlockDeviceBackend() { EXPECT_EQ(disk_->plug_device(), Status()); }
   void set_hung(bool is_hung) override { EXPECT_EQ(disk_->set_hung(is_hung), Status()); }
@@ -97,6 +99,21 @@ class BlockDeviceBackend final : public SystemBackend {
   std::string get_address() const override { return directory_.get_path("device"); }
   const std::unique_ptr<LoopDisk> disk_ =
       LoopDisk::create({directory_.get_path("device"), directory_.get_path("image"), kDiskSize}).value();
+};
+
+class DriveServerBackend final : public BlockDeviceBackend {
+ public:
+  DriveServerBackend() {
+    const std::string psk_file = directory_.get_path("disks.psk");
+    std::ofstream(psk_file) << "pod:00112233445566778899aabbccddeeff\n";
+    EXPECT_EQ(connector_.load_key(psk_file), Status());
+    server_ = DriveServer::start(directory_.get_path("device"), {.listen_address = "127.0.0.1:0", .psk_file = psk_file})
+                  .value();
+  }
+
+ private:
+  std::string get_address() const override { return "nbd://" + format_address(server_->get_address()); }
+  std::unique_ptr<DriveServer> server_;
 };
 
 class DiskContractTest : public testing::TestWithParam<std::string> {
@@ -116,16 +133,18 @@ class DiskContractTest : public testing::TestWithParam<std::string> {
       backend = std::make_unique<SimulatedBackend>();
     } else if (GetParam() == "Nbd") {
       backend = std::make_unique<NbdBackend>();
-    } else if (LoopDisk::is_supported()) {
+    } else if (!LoopDisk::is_supported()) {
+      GTEST_SKIP() << "loop devices and mounts are unavailable";
+    } else if (GetParam() == "BlockDevice") {
       backend = std::make_unique<BlockDeviceBackend>();
     } else {
-      GTEST_SKIP() << "loop devices and mounts are unavailable";
+      backend = std::make_unique<DriveServerBackend>();
     }
   }
   void run_body(Task<> body) const { backend->run_task(std::move(body)); }
 };
 
-INSTANTIATE_TEST_SUITE_P(Disk, DiskContractTest, testing::Values("Simulated", "Nbd", "BlockDevice"),
+INSTANTIATE_TEST_SUITE_P(Disk, DiskContractTest, testing::Values("Simulated", "Nbd", "BlockDevice", "DriveServer"),
                          [](const auto& parameter) { return parameter.param; });
 
 ECVOL_COROUTINE_TEST_P(DiskContractTest, TransfersTheLargestRequestAtTheEndOfTheDisk) {

@@ -98,8 +98,8 @@ class DiskServerTest : public testing::Test {
   TemporaryDirectory directory{"/dev/shm"};
   DiskServerOptions options{.file_path = directory.get_path("disk"),
                             .size = 8 * kMiB,
-                            .listen_address = "127.0.0.1:0",
-                            .control_socket_path = directory.get_path("control")};
+                            .control_socket_path = directory.get_path("control"),
+                            .service = {.listen_address = "127.0.0.1:0"}};
   DiskControlClient control{options.control_socket_path};
   std::unique_ptr<DiskServer> server;
   SystemDiskConnector connector;
@@ -406,7 +406,8 @@ TEST_F(DiskServerTest, NvmeProfileIsNeverEarlyAndSharedByAllConnections) {
 TEST_F(DiskServerTest, RefusesUnusableSettingsAndCreatesNothing) {
   start_server();
   const auto get_error = [](const std::string& file_path, std::optional<uint64_t> size, const std::string& address) {
-    return get_message(DiskServer::start({.file_path = file_path, .size = size, .listen_address = address}).status());
+    return get_message(
+        DiskServer::start({.file_path = file_path, .size = size, .service = {.listen_address = address}}).status());
   };
   const std::string path = directory.get_path("other");
   EXPECT_THAT(get_error(options.file_path, options.size, "127.0.0.1:0"), HasSubstr("in use by another ecvol-disk"));

@@ -1,0 +1,1 @@
+ecvol_add_library(disk_service ecvol_nbd_disk ecvol_command_line)
