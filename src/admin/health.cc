@@ -166,6 +166,15 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
         fmt::format("members {}, {} share drive {}", member.index, fmt::join(others, ", "), member.serial_number),
         "Give each member a drive of its own", fmt::format("disk replace {} NEW_DISK", others.back())));
   }
+  std::map<std::string, std::vector<uint32_t>> members_by_server;
+  for (const MemberStatus& member : status.members) members_by_server[member.server].push_back(member.index);
+  for (const auto& [server, members] : members_by_server) {
+    if (server.empty() || members.size() <= status.parity_count) continue;
+    warnings.push_back(make_warning(
+        "SHARED_SERVER",
+        fmt::format("members {} are on server {}, whose loss would stop the set", fmt::join(members, ", "), server),
+        "Move members to other servers", fmt::format("disk replace {} NEW_DISK", members.back())));
+  }
   for (const DuplicateDisk& disk : status.duplicate_disks) {
     warnings.push_back(make_warning("DUPLICATE_DISK",
                                     fmt::format("disk {} is a copy of member {}", disk.address, disk.member_index),

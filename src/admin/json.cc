@@ -19,8 +19,12 @@ namespace ecvol {
       bad_block_count, unreadable_block_count, is_catalog_damaged, members, spare_addresses, spares, scrub, checksums, \
       is_rebuild_paused, pacer, pacer_limit, counters, former_drives, duplicate_disks, outage_cause,                   \
       undestageable_bytes
+// A controller of release 4.0.0 lacks these.
+#define ECVOL_NEWER_MEMBER_FIELDS server, rack
+#define ECVOL_NEWER_SET_FIELDS tolerated_server_failure_count, tolerated_rack_failure_count
 #define ECVOL_ENCODE_FIELD(field) document[#field] = value.field;
 #define ECVOL_DECODE_FIELD(field) document.at(#field).get_to(value.field);
+#define ECVOL_DECODE_NEWER_FIELD(field) value.field = document.value(#field, value.field);
 #define ECVOL_FOR_EACH_FIELD(action, ...) NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(action, __VA_ARGS__))
 
 std::string format_json(const Json& document, int indent) {
@@ -70,21 +74,23 @@ void from_json(const Json& document, PacerOptions& options) {
 }
 
 void to_json(Json& document, const MemberStatus& value) {
-  ECVOL_FOR_EACH_FIELD(ECVOL_ENCODE_FIELD, ECVOL_MEMBER_FIELDS)
+  ECVOL_FOR_EACH_FIELD(ECVOL_ENCODE_FIELD, ECVOL_MEMBER_FIELDS, ECVOL_NEWER_MEMBER_FIELDS)
   if (value.rebuild) document["rebuild"] = *value.rebuild;
 }
 
 void from_json(const Json& document, MemberStatus& value) {
   ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_FIELD, ECVOL_MEMBER_FIELDS)
+  ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_NEWER_FIELD, ECVOL_NEWER_MEMBER_FIELDS)
   if (document.contains("rebuild")) value.rebuild = document["rebuild"].get<RebuildStatus>();
 }
 
 void to_json(Json& document, const SetStatus& value) {
-  ECVOL_FOR_EACH_FIELD(ECVOL_ENCODE_FIELD, ECVOL_SET_FIELDS)
+  ECVOL_FOR_EACH_FIELD(ECVOL_ENCODE_FIELD, ECVOL_SET_FIELDS, ECVOL_NEWER_SET_FIELDS)
 }
 
 void from_json(const Json& document, SetStatus& value) {
   ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_FIELD, ECVOL_SET_FIELDS)
+  ECVOL_FOR_EACH_FIELD(ECVOL_DECODE_NEWER_FIELD, ECVOL_NEWER_SET_FIELDS)
 }
 
 void to_json(Json& document, SetState state) {

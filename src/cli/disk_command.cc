@@ -60,7 +60,7 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
   add_address_argument(replace, arguments)->required();
   const std::string force_description =
       "Overwrite a disk that holds a file system or a set that is not running, or use one on the drive of a member or "
-      "spare";
+      "spare, or on a server with p members";
   add_request_flag(replace, "--force", arguments, "force", force_description);
   add_request_flag(replace, "--accept-data-loss", arguments, "accept_data_loss",
                    "Give up an unreachable member although some blocks need it; they become bad blocks");

@@ -255,7 +255,8 @@ void add_offline_commands(CLI::App& app, CommandContext& context) {
   format.add_option("--data", options->format.data_count, "Data strips in a stripe (default: 10)");
   format.add_option("--parity", options->format.parity_count, "Parity strips, or tolerated disk failures (default: 2)");
   format.add_flag("--force", options->format.force,
-                  "Overwrite disks that hold a file system or another set, and allow several on one drive");
+                  "Overwrite disks that hold a file system or another set, and allow several on one drive and more "
+                  "than p on one server");
   add_layout_options(format, options->format);
 
   add_disk_arguments(add_command(

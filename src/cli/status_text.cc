@@ -50,6 +50,8 @@ void append_rebuild(std::string& text, const SetStatus& status, const MemberStat
 
 std::string describe_member(const MemberStatus& member) {
   std::vector<std::string> notes;
+  if (!member.server.empty())
+    notes.push_back("server " + member.server + (member.rack.empty() ? "" : " in rack " + member.rack));
   if (!member.reason.empty()) notes.push_back(member.reason);
   if (member.is_offline && member.reason.empty()) notes.emplace_back("taken offline by the operator");
   if (member.is_slow && member.is_reachable) notes.emplace_back("far slower than the other members");
@@ -126,11 +128,19 @@ std::string describe_scrub_progress(const ScrubStatus& scrub) {
   return text;
 }
 
+std::string describe_redundancy(const SetStatus& status) {
+  if (status.tolerated_failure_count == 0) return "none: no further disk failure is tolerated";
+  std::string text = "tolerates " + format_count(status.tolerated_failure_count, "more disk failure");
+  const auto is_unknown = [](const std::string& name) { return name.empty(); };
+  if (!std::ranges::all_of(status.members, is_unknown, &MemberStatus::server))
+    text += ", or " + format_count(status.tolerated_server_failure_count, "server");
+  if (!std::ranges::all_of(status.members, is_unknown, &MemberStatus::rack))
+    text += ", or " + format_count(status.tolerated_rack_failure_count, "rack");
+  return text;
+}
+
 void append_resources(std::string& text, const SetStatus& status) {
-  append_field(text, "redundancy",
-               status.tolerated_failure_count == 0
-                   ? "none: no further disk failure is tolerated"
-                   : fmt::format("tolerates {}", format_count(status.tolerated_failure_count, "more disk failure")));
+  append_field(text, "redundancy", describe_redundancy(status));
   append_field(
       text, "capacity",
       fmt::format("{}, {} free{}, {}", format_size(status.capacity_bytes), format_size(status.free_bytes),

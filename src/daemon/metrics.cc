@@ -68,6 +68,10 @@ void add_set_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   metrics.add_scalar("set_parity_disks", "Parity strips in a stripe.", status.parity_count);
   metrics.add_scalar("set_spare_disks", "Hot spares.", status.spare_addresses.size());
   metrics.add_scalar("set_tolerated_failures", "Further disks that may fail.", status.tolerated_failure_count);
+  metrics.add_scalar("set_tolerated_server_failures", "Further servers whose disks may fail.",
+                     status.tolerated_server_failure_count);
+  metrics.add_scalar("set_tolerated_rack_failures", "Further racks whose disks may fail.",
+                     status.tolerated_rack_failure_count);
   metrics.add_scalar("set_capacity_bytes", "Capacity for volumes.", status.capacity_bytes);
   metrics.add_scalar("set_free_bytes", "Capacity that new volumes can reserve.", status.free_bytes);
   metrics.add_scalar("set_freeing_bytes", "Capacity of deleted volumes that is being zeroed.", status.freeing_bytes);

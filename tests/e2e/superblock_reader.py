@@ -34,9 +34,10 @@ def read_tagged_member(reader):
     return reader.read_record(
         "disk_uuid confirmed cursor address", "is_out_of_sync is_rebuilding is_offline has_lost_fragments",
         "media_error_count checksum_error_count", "serial_number", "model drive_slot",
-        "is_copy_declined has_abandoned_copy", "role mirrored_member",
+        "is_copy_declined has_abandoned_copy", "role mirrored_member", "server rack",
         disk_uuid=FieldReader.read_pair, confirmed=FieldReader.read_pair,
-        **dict.fromkeys(["address", "serial_number", "model", "drive_slot"], FieldReader.read_bytes))
+        **dict.fromkeys(["address", "serial_number", "model", "drive_slot", "server", "rack"],
+                        FieldReader.read_bytes))
 
 
 def read_tagged_geometry(reader):

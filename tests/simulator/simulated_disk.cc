@@ -86,7 +86,9 @@ class SimulatedDisk::Connection final : public DiskConnection {
   }
 
   uint64_t get_size() const override { return disk_.media_.get_block_count() * kBlockSize; }
-  DriveIdentity get_drive_identity() const override { return {.serial_number = disk_.serial_number_}; }
+  DriveIdentity get_drive_identity() const override {
+    return {.serial_number = disk_.serial_number_, .server = disk_.server_, .rack = disk_.rack_};
+  }
   bool can_stream_reads() const override { return session_->can_stream_reads; }
   bool is_local() const override { return disk_.is_local_; }
   bool is_lost() const override { return session_->is_closed; }

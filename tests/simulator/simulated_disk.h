@@ -77,6 +77,10 @@ class SimulatedDisk {
   // Connection attempts that are in transit no longer reach the disk.
   void change_address() { ++address_serial_; }
   void set_local(bool is_local) { is_local_ = is_local; }
+  void set_location(std::string server, std::string rack) {
+    server_ = std::move(server);
+    rack_ = std::move(rack);
+  }
   void set_serial_number(std::string serial_number) { serial_number_ = std::move(serial_number); }
   void set_paused(bool is_paused);
   // Hangs like a local drive: it accepts connections, and holds each request with probability 1 / `one_in` until
@@ -160,6 +164,8 @@ class SimulatedDisk {
   const Duration latency_;
   DiskMedia media_;
   std::string serial_number_;
+  std::string server_;
+  std::string rack_;
   bool is_local_ = false;
   bool is_powered_ = true;
   bool is_paused_ = false;

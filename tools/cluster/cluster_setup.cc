@@ -1,4 +1,5 @@
 // Creating, opening and destroying a LocalCluster.
+#include <fcntl.h>
 #include <sys/un.h>
 
 #include <algorithm>
@@ -6,13 +7,14 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "io/file_descriptor.h"
 #include "process/text_file.h"
 #include "tools/cluster/local_cluster.h"
 
 namespace ecvol {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, data_count, parity_count, extra_disk_count, has_standby,
-                                                disk_size, disk_backend, disk_profile, has_volatile_cache,
+                                                server_count, disk_size, disk_backend, disk_profile, has_volatile_cache,
                                                 listen_address, disk_arguments, format_arguments, controller_arguments,
                                                 cpus, disk_cpus, emulator_cpus, is_bound_to_parent, program_directory)
 
@@ -34,6 +36,16 @@ std::string choose_host() {
   std::random_device random;
   std::uniform_int_distribution<int> octet(1, 254);
   return fmt::format("127.{}.{}.{}", octet(random), octet(random), octet(random));
+}
+
+Status create_key_file(const fs::path& path) {
+  std::random_device random;
+  std::string line = "pod:";
+  for (int index = 0; index < 8; ++index) line += fmt::format("{:08x}", random());
+  line += "\n";
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (file && write(file.get(), line.data(), line.size()) == std::ssize(line)) return {};
+  return make_system_error(ErrorCode::kUnavailable, errno, path.string());
 }
 
 Result<fs::path> make_absolute_path(const fs::path& path) {
@@ -111,19 +123,29 @@ Status LocalCluster::assign_nodes() {
   if (disk_count > kMaxDiskCount) {
     return make_error(ErrorCode::kInvalidArgument, "disk_count={} exceeds the limit of {}", disk_count, kMaxDiskCount);
   }
-  const auto make_node = [&](NodeKind kind, const std::string& name, uint32_t port) {
+  const uint32_t server_count = options_.server_count;
+  if (server_count > disk_count) {
+    return make_error(ErrorCode::kInvalidArgument, "server_count={} exceeds disk_count={}; raise --extra-disks",
+                      server_count, disk_count);
+  }
+  const auto make_node = [&](NodeKind kind, const std::string& name, uint32_t port, uint32_t position) {
     return ClusterNode{.name = name,
+                       .server = server_count == 0 ? "" : fmt::format("server{}", position % server_count),
                        .kind = kind,
                        .listen_address = fmt::format("{}:{}", host_, port),
                        .socket_path = directory_ / (name + ".sock"),
                        .log_path = directory_ / (name + ".log")};
   };
   for (uint32_t index = 0; index < disk_count; ++index) {
-    disks_.push_back(make_node(NodeKind::kDisk, fmt::format("disk{}", index), kFirstDiskPort + index));
+    disks_.push_back(make_node(NodeKind::kDisk, fmt::format("disk{}", index), kFirstDiskPort + index, index));
     disks_.back().file_path = directory_ / (disks_.back().name + ".img");
   }
-  for (uint32_t index = 0; index < (options_.has_standby ? 2 : 1); ++index) {
-    controllers_.push_back(make_node(NodeKind::kController, fmt::format("controller{}", index), kFirstNbdPort + index));
+  const uint32_t controller_count =
+      std::max(options_.has_standby ? 2U : 1U, std::min(options_.parity_count + 1, server_count));
+  for (uint32_t index = 0; index < controller_count; ++index) {
+    // The first one is on the last server, which has the fewest members.
+    controllers_.push_back(make_node(NodeKind::kController, fmt::format("controller{}", index), kFirstNbdPort + index,
+                                     server_count - 1 + index));
     controllers_.back().http_address = fmt::format("{}:{}", host_, kFirstHttpPort + index);
   }
   if (!options_.listen_address.empty()) controllers_[0].listen_address = options_.listen_address;
@@ -175,6 +197,7 @@ Status LocalCluster::save_configuration() const {
 
 Status LocalCluster::start_new_set(const FormatHandler& format_handler) const {
   ECVOL_RETURN_IF_ERROR(save_configuration());
+  if (options_.server_count != 0) ECVOL_RETURN_IF_ERROR(create_key_file(get_key_path()));
   ECVOL_RETURN_IF_ERROR(start_nodes(disks_));
   std::vector<std::string> arguments = {"format", "--data", std::to_string(options_.data_count), "--parity",
                                         std::to_string(options_.parity_count)};
@@ -197,6 +220,7 @@ Status LocalCluster::destroy_cluster() const {
       ECVOL_RETURN_IF_ERROR(remove_file(get_node_path(node, extension)));
     }
   }
+  if (options_.server_count != 0) ECVOL_RETURN_IF_ERROR(remove_file(get_key_path()));
   ECVOL_RETURN_IF_ERROR(remove_file(directory_ / kConfigurationName));
   std::error_code error;
   fs::remove(directory_, error);  // Fails, as intended, if the directory holds other files.

@@ -71,13 +71,20 @@ std::vector<ClusterNode> LocalCluster::list_nodes() const {
 
 Result<ClusterNode> LocalCluster::find_node(std::string_view name) const {
   if (name == "controller") {
-    return options_.has_standby ? wait_for_active_controller(0s).value_or(controllers_[0]) : controllers_[0];
+    return controllers_.size() > 1 ? wait_for_active_controller(0s).value_or(controllers_[0]) : controllers_[0];
   }
   for (const ClusterNode& node : list_nodes()) {
     if (node.name == name || node.get_uri() == name || node.name == fmt::format("disk{}", name)) return node;
   }
-  return make_error(ErrorCode::kNotFound, "no node is named '{}'; the nodes are disk0 to disk{}, controller0{}", name,
-                    disks_.size() - 1, options_.has_standby ? " and controller1" : "");
+  return make_error(ErrorCode::kNotFound, "no node is named '{}'; the nodes are disk0 to disk{}, controller0{}{}", name,
+                    disks_.size() - 1, controllers_.size() > 1 ? " to " + controllers_.back().name : "",
+                    options_.server_count != 0 ? ", server0 to " + controllers_.front().server : "");
+}
+
+std::vector<ClusterNode> LocalCluster::list_server_nodes(std::string_view server) const {
+  std::vector<ClusterNode> nodes = list_nodes();
+  std::erase_if(nodes, [&](const ClusterNode& node) { return server.empty() || node.server != server; });
+  return nodes;
 }
 
 LoopDisk* LocalCluster::find_loop_disk(const ClusterNode& node) const {
@@ -123,12 +130,14 @@ std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) co
     append({"--listen", node.listen_address, "--control", node.socket_path, "--profile", options_.disk_profile});
     if (options_.has_volatile_cache) append({"--volatile-cache"});
     if (!options_.disk_cpus.empty()) append({"--destage-threads", "0", "--bulk-threads", "0", "--poll", "1ms"});
+    if (!node.server.empty()) append({"--server", node.server, "--psk-file", get_key_path()});
     append(options_.disk_arguments);
     return command;
   }
   append(build_command_prefix("ecvold"));
   append({"--listen", node.listen_address, "--socket", node.socket_path});
   append({"--http-listen", node.http_address});
+  if (!node.server.empty()) append({"--disk-psk-file", get_key_path()});
   // The disks, and maybe other sets, share the controller's CPUs in no fixed arrangement.
   if (options_.disk_cpus.empty())
     append({"--set", "resources.pin_threads=false", "--set", "resources.background_poll_duration=0s"});
@@ -271,6 +280,12 @@ Status LocalCluster::erase_disk(const ClusterNode& disk) const {
   return loop_disk != nullptr ? loop_disk->erase_content() : remove_file(disk.file_path);
 }
 
+Status LocalCluster::erase_node(const ClusterNode& node) const {
+  if (node.kind == NodeKind::kDisk) return erase_disk(node);
+  ECVOL_RETURN_IF_ERROR(kill_node(node));
+  return remove_file(get_node_path(node, ".members.json"));
+}
+
 Result<std::string> LocalCluster::send_disk_command(const ClusterNode& disk, std::string_view command) const {
   if (disk.kind != NodeKind::kDisk) return make_error(ErrorCode::kInvalidArgument, "{} is not a disk", disk.name);
   if (const NodeState state = get_node_status(disk).state; state != NodeState::kRunning) {
@@ -308,6 +323,8 @@ Status LocalCluster::stop_cluster() const {
 
 Result<std::string> LocalCluster::run_cli(const std::vector<std::string>& arguments) const {
   std::vector<std::string> command = build_command_prefix("ecvol");
+  if (options_.server_count != 0)
+    command.insert(command.begin(), {"/usr/bin/env", "ECVOL_DISK_PSK_FILE=" + get_key_path().string()});
   command.insert(command.end(), arguments.begin(), arguments.end());
   return run_command(command);
 }

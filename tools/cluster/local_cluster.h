@@ -33,6 +33,8 @@ struct ClusterOptions {
   uint32_t parity_count = 2;
   uint32_t extra_disk_count = 2;  // Blank disks for replacement. They run, but are not members.
   bool has_standby = false;
+  // Unless zero, the disks and p + 1 controllers are distributed over this many servers, and the disks need a key.
+  uint32_t server_count = 0;
   uint64_t disk_size = kGiB;
   DiskBackend disk_backend = DiskBackend::kNbd;
   std::string disk_profile = "none";
@@ -55,7 +57,8 @@ enum class NodeKind : uint8_t { kDisk, kController };
 enum class NodeState : uint8_t { kStopped, kRunning, kPaused };
 
 struct ClusterNode {
-  std::string name;  // "disk0", "disk1", ... (extra disks continue the numbering), "controller0", "controller1".
+  std::string name;      // "disk0", "disk1", ... (extra disks continue the numbering), "controller0", "controller1".
+  std::string server{};  // "server0", "server1", ..., or empty in a cluster without servers.
   NodeKind kind = NodeKind::kDisk;
   std::string listen_address;         // HOST:PORT of the node's NBD server. It does not change across restarts.
   std::string http_address;           // HOST:PORT of a controller's health and metrics endpoint.
@@ -97,6 +100,10 @@ class LocalCluster {
   std::vector<ClusterNode> list_nodes() const;
   // Accepts a node's name, a disk's number or URI, or "controller" for the active (or else the first) controller.
   Result<ClusterNode> find_node(std::string_view name) const;
+  // The controllers, then the disks of a server. Empty if no server has that name.
+  std::vector<ClusterNode> list_server_nodes(std::string_view server) const;
+  // The key of the disks of a cluster with servers.
+  std::filesystem::path get_key_path() const { return directory_ / "disks.psk"; }
   // Null unless `node` is a loop device.
   LoopDisk* find_loop_disk(const ClusterNode& node) const;
   NodeStatus get_node_status(const ClusterNode& node) const;
@@ -121,6 +128,8 @@ class LocalCluster {
   Status throttle_disk(const ClusterNode& disk, uint64_t bytes_per_second) const;
   // Kills a disk and deletes its backing file, so that it starts blank.
   Status erase_disk(const ClusterNode& disk) const;
+  // The same for a disk. A controller loses its record of the set.
+  Status erase_node(const ClusterNode& node) const;
   // Sends one command to a disk's control socket and returns the reply.
   Result<std::string> send_disk_command(const ClusterNode& disk, std::string_view command) const;
 

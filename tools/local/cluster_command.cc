@@ -1,5 +1,7 @@
 #include "tools/local/cluster_command.h"
 
+#include <fmt/ranges.h>
+
 #include "cli/application.h"
 #include "tools/cluster/local_cluster.h"
 
@@ -25,6 +27,7 @@ struct NodeVerb {
   const char* name;
   const char* summary;
   Status (LocalCluster::*apply_to_node)(const ClusterNode&) const;
+  Status (LocalCluster::*apply_to_server_node)(const ClusterNode&) const = apply_to_node;
 };
 
 constexpr NodeVerb kNodeVerbs[] = {
@@ -35,7 +38,8 @@ constexpr NodeVerb kNodeVerbs[] = {
     {"cut", "Drop the traffic between a node and the other nodes", &LocalCluster::cut_node},
     {"heal", "Restore the traffic of a node that is cut off", &LocalCluster::heal_node},
     {"restart", "Kill a node if it runs, and start it again", &LocalCluster::restart_node},
-    {"erase", "Kill a disk and delete its content, so that it restarts blank", &LocalCluster::erase_disk},
+    {"erase", "Kill a disk and delete its content, so that it restarts blank", &LocalCluster::erase_disk,
+     &LocalCluster::erase_node},
 };
 
 Json encode_node(const LocalCluster& cluster, const ClusterNode& node) {
@@ -43,6 +47,7 @@ Json encode_node(const LocalCluster& cluster, const ClusterNode& node) {
   Json document = {{"name", node.name},       {"uri", node.get_uri()},      {"state", status.state},
                    {"is_cut", status.is_cut}, {"socket", node.socket_path}, {"process_id", status.process_id},
                    {"log", node.log_path}};
+  if (!node.server.empty()) document["server"] = node.server;
   if (node.kind == NodeKind::kDisk) document["file"] = node.file_path;
   if (node.kind == NodeKind::kController) document["http_url"] = "http://" + node.http_address;
   return document;
@@ -50,7 +55,8 @@ Json encode_node(const LocalCluster& cluster, const ClusterNode& node) {
 
 std::string format_node(const LocalCluster& cluster, const ClusterNode& node) {
   const NodeStatus status = cluster.get_node_status(node);
-  return fmt::format("{:<12} {:<28} {}{}", node.name, node.get_uri(), get_name(status.state),
+  return fmt::format("{:<12} {:<28} {}{}{}", node.name, node.get_uri(),
+                     node.server.empty() ? "" : fmt::format("{:<9}", node.server), get_name(status.state),
                      status.is_cut ? ", cut off" : "");
 }
 
@@ -65,7 +71,31 @@ void print_cluster(const CommandContext& context, const LocalCluster& cluster) {
   }
   text +=
       fmt::format("\nAdmin socket: {}\nVolumes:      {}/NAME", controller.socket_path.string(), controller.get_uri());
+  if (cluster.get_options().server_count != 0) {
+    document["disk_psk_file"] = cluster.get_key_path();
+    text += "\nDisk key:     " + cluster.get_key_path().string();
+  }
   context.print_result(document, text);
+}
+
+Status apply_verb(const CommandContext& context, const NodeVerb& verb, const LocalCluster& cluster,
+                  const std::string& name) {
+  if (const std::vector<ClusterNode> nodes = cluster.list_server_nodes(name); !nodes.empty()) {
+    Json document = {{"name", name}};
+    std::vector<std::string> lines;
+    for (const ClusterNode& node : nodes) ECVOL_RETURN_IF_ERROR((cluster.*verb.apply_to_server_node)(node));
+    for (const ClusterNode& node : nodes) {
+      document["nodes"].push_back(encode_node(cluster, node));
+      lines.push_back(format_node(cluster, node));
+    }
+    context.print_result(document, fmt::format("{}", fmt::join(lines, "\n")));
+    return {};
+  }
+  const Result<ClusterNode> node = cluster.find_node(name);
+  if (!node.ok()) return node.status();
+  ECVOL_RETURN_IF_ERROR((cluster.*verb.apply_to_node)(*node));
+  context.print_result(encode_node(cluster, *node), format_node(cluster, *node));
+  return {};
 }
 
 Result<LocalCluster> create_or_start_cluster(const ClusterArguments& arguments) {
@@ -94,6 +124,8 @@ void add_creation_options(CLI::App& group, ClusterOptions& options) {
       ->capture_default_str();
   group.add_flag("--volatile-cache", options.has_volatile_cache, "Killing a disk loses or tears its unflushed writes");
   group.add_flag("--standby", options.has_standby, "Also run a standby controller");
+  group.add_option("--servers", options.server_count, "Spread the disks and p + 1 controllers over this many servers")
+      ->check(CLI::Range(1, 64));
   group.add_option("--listen", options.listen_address, "NBD address of controller0 (default: a free loopback address)")
       ->type_name("HOST:PORT");
   group.add_option("--disk-argument", options.disk_arguments, "Argument for ecvol-disk")->allow_extra_args(false);
@@ -151,16 +183,13 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
                                  return Status();
                                });
   for (const NodeVerb& verb : kNodeVerbs) {
-    const auto apply_verb = [&context, &verb](const LocalCluster& cluster, const ClusterArguments& values) {
-      const Result<ClusterNode> node = cluster.find_node(values.node_name);
-      if (!node.ok()) return node.status();
-      ECVOL_RETURN_IF_ERROR((cluster.*verb.apply_to_node)(*node));
-      context.print_result(encode_node(cluster, *node), format_node(cluster, *node));
-      return Status();
+    const auto action = [&context, &verb](const LocalCluster& cluster, const ClusterArguments& values) {
+      return apply_verb(context, verb, cluster, values.node_name);
     };
     const std::string example = fmt::format("ecvol cluster {} /tmp/set disk3", verb.name);
-    add_existing_cluster_command({verb.name, verb.summary, example}, apply_verb)
-        .add_option("NODE", arguments->node_name, "diskN, controllerN, or `controller` for the active one")
+    add_existing_cluster_command({verb.name, verb.summary, example}, action)
+        .add_option("NODE", arguments->node_name,
+                    "diskN, controllerN, `controller` for the active one, or serverN for all its nodes")
         ->required();
   }
 }

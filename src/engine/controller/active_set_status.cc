@@ -79,6 +79,8 @@ SetStatus ActiveSet::get_status() const {
     member.model = state.get_drive_identity().model;
     member.serial_number = state.get_drive_identity().serial_number;
     member.slot = state.get_drive_identity().slot;
+    member.server = state.get_drive_identity().server;
+    member.rack = state.get_drive_identity().rack;
     if (const auto diagnosis = view->slots[index].failure_detector.get_diagnosis(checkpoint.slots[index].disk_uuid)) {
       member.failure_symptom = diagnosis->symptom;
       member.is_unreliable = diagnosis->is_recent;

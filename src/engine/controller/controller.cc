@@ -234,7 +234,10 @@ class Controller::Implementation {
       if (newest != nullptr) {
         standby_status_ = describe_checkpoint(newest->set_uuid, newest->layout, newest->checkpoint, reachable);
         // Only the state log names the damaged members, and a standby does not read it.
-        if (newest->checkpoint.has_bad_blocks) standby_status_.tolerated_failure_count = 0;
+        if (newest->checkpoint.has_bad_blocks) {
+          standby_status_.tolerated_failure_count = standby_status_.tolerated_server_failure_count =
+              standby_status_.tolerated_rack_failure_count = 0;
+        }
       }
       standby_status_.outage_cause = get_outage_cause(condition);
       standby_status_.state =

@@ -4,6 +4,7 @@
 #include "base/task_group.h"
 #include "engine/checkpoint/previous_path.h"
 #include "engine/controller/offline.h"
+#include "engine/membership/server_limit.h"
 #include "engine/membership/shared_drive.h"
 #include "engine/takeover/disk_usage.h"
 
@@ -38,6 +39,15 @@ Status check_separate_drives(const std::vector<DiskHandle>& disks) {
       ECVOL_RETURN_IF_ERROR(check_other_drive(disk->get_address(), disk->get_drive_identity(), other->get_address(),
                                               other->get_drive_identity()));
     }
+  }
+  return {};
+}
+
+Status check_server_limits(const std::vector<DiskHandle>& disks, uint32_t parity_count) {
+  std::map<std::string, uint32_t> member_counts;
+  for (const DiskHandle& disk : disks) {
+    const std::string server = disk.get_drive_identity().server;
+    ECVOL_RETURN_IF_ERROR(check_server_limit(disk.get_address(), server, member_counts[server]++, parity_count));
   }
   return {};
 }
@@ -95,6 +105,7 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   Result<std::vector<DiskHandle>> disks = co_await open_disks(connector, addresses, false);
   if (!disks.ok()) co_return disks.status();
   if (!options.force) ECVOL_CO_RETURN_IF_ERROR(check_separate_drives(*disks));
+  if (!options.force) ECVOL_CO_RETURN_IF_ERROR(check_server_limits(*disks, options.parity_count));
   const DiskHandle& smallest = *std::ranges::min_element(*disks, {}, &DiskHandle::get_size);
   const Result<Layout> layout = compute_layout(options, smallest.get_size());
   if (!layout.ok()) co_return add_disk_address(layout.status(), smallest.get_address());
@@ -125,8 +136,13 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
                         .has_backup = true};
   superblock.checkpoint.checksums.geometry = *checksums;
   superblock.checkpoint.journals.assign(4, {.term = id.term, .oldest_term = id.term});
-  for (const std::string& address : addresses) {
-    superblock.checkpoint.slots.push_back({Uuid::generate(), address, id, layout->get_row_count()});
+  for (const DiskHandle& disk : *disks) {
+    superblock.checkpoint.slots.push_back({.disk_uuid = Uuid::generate(),
+                                           .address = disk.get_address(),
+                                           .confirmed = id,
+                                           .cursor = layout->get_row_count(),
+                                           .server = disk.get_drive_identity().server,
+                                           .rack = disk.get_drive_identity().rack});
   }
   for (const MemberRecord& record : superblock.checkpoint.slots)
     superblock.checkpoint.journal_region.erased_disks.push_back(record.disk_uuid.low);

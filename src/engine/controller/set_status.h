@@ -64,6 +64,8 @@ struct MemberStatus {
   std::string model;
   std::string serial_number;
   std::string slot;
+  std::string server;  // Both are empty unless a disk server reports them.
+  std::string rack;
   double latency_seconds = 0;   // The recent mean of small requests.
   bool is_slow = false;         // Its latency has been far above the other members' for several seconds.
   std::string failure_symptom;  // Why the disk counts as failing although it answers; otherwise empty.
@@ -136,6 +138,9 @@ struct SetStatus {
   uint32_t data_count = 0;
   uint32_t parity_count = 0;
   uint32_t tolerated_failure_count = 0;
+  // The same for whole servers and racks. The members for which none is known may be on any of them.
+  uint32_t tolerated_server_failure_count = 0;
+  uint32_t tolerated_rack_failure_count = 0;
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   uint64_t freeing_bytes = 0;           // Of deleted volumes; added to free_bytes once it is zeroed.

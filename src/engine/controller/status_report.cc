@@ -18,6 +18,8 @@ MemberStatus describe_member(const Layout& layout, const Checkpoint& checkpoint,
                       .model = record.model,
                       .serial_number = record.serial_number,
                       .slot = record.drive_slot,
+                      .server = record.server,
+                      .rack = record.rack,
                       .media_error_count = record.media_error_count,
                       .checksum_error_count = record.checksum_error_count};
   const auto set_rebuild = [&](const MemberRecord& target) {
@@ -76,29 +78,43 @@ ChecksumStatus describe_checksums(const Layout& layout, const ChecksumRecord& re
           .unconverted_bytes = record.unconverted_row_count * kBlockSize};
 }
 
+// `get_domain` names what a member fails with. A member for which it returns "" may fail with any other one.
+uint32_t count_tolerated_failures(const SetStatus& status,
+                                  const std::function<std::string(const MemberStatus&)>& get_domain) {
+  uint32_t lost_count = 0;
+  std::map<std::string, uint32_t> loss_count_by_domain;
+  for (const MemberStatus& member : status.members) {
+    const bool is_complete = member.state == MemberState::kInSync && member.repairable_bytes == 0;
+    const std::string domain = get_domain(member);
+    ++(is_complete && !member.is_unreliable && !domain.empty() ? loss_count_by_domain[domain] : lost_count);
+  }
+  std::vector<uint32_t> loss_counts;
+  loss_counts.reserve(loss_count_by_domain.size());
+  for (const auto& [domain, loss_count] : loss_count_by_domain) loss_counts.push_back(loss_count);
+  std::ranges::sort(loss_counts, std::greater());
+  uint32_t tolerated_count = 0;
+  for (const uint32_t loss_count : loss_counts) {
+    lost_count += loss_count;
+    if (lost_count <= status.parity_count) ++tolerated_count;
+  }
+  return tolerated_count;
+}
+
 }  // namespace
 
 void update_tolerated_failures(SetStatus& status) {
-  uint32_t lost_count = 0;
-  // The number of members that each drive's failure would cost, at the index of its first member.
-  std::vector<uint32_t> loss_counts(status.members.size());
   for (MemberStatus& member : status.members) {
-    uint32_t first_index = member.index;
     member.same_drive_members.clear();
     for (const MemberStatus& other : status.members) {
-      if (other.index == member.index || !is_same_drive(member, other)) continue;
-      member.same_drive_members.push_back(other.index);
-      first_index = std::min(first_index, other.index);
+      if (other.index != member.index && is_same_drive(member, other)) member.same_drive_members.push_back(other.index);
     }
-    const bool is_complete = member.state == MemberState::kInSync && member.repairable_bytes == 0;
-    ++(is_complete && !member.is_unreliable ? loss_counts[first_index] : lost_count);
   }
-  std::ranges::sort(loss_counts, std::greater());
-  status.tolerated_failure_count = 0;
-  for (const uint32_t loss_count : loss_counts) {
-    lost_count += loss_count;
-    if (lost_count <= status.parity_count) ++status.tolerated_failure_count;
-  }
+  status.tolerated_failure_count = count_tolerated_failures(status, [](const MemberStatus& member) {
+    const std::vector<uint32_t>& others = member.same_drive_members;
+    return std::to_string(others.empty() ? member.index : std::min(member.index, others.front()));
+  });
+  status.tolerated_server_failure_count = count_tolerated_failures(status, &MemberStatus::server);
+  status.tolerated_rack_failure_count = count_tolerated_failures(status, &MemberStatus::rack);
 }
 
 SetStatus describe_checkpoint(const Uuid& set_uuid, const Layout& layout, const Checkpoint& checkpoint,

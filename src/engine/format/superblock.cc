@@ -80,7 +80,9 @@ bool is_checkpoint_valid(const Checkpoint& checkpoint, const Layout& layout) {
 // No invariant depends on these fields.
 void remove_descriptions(Superblock& superblock) {
   Checkpoint& checkpoint = superblock.checkpoint;
-  const auto remove_description = [](MemberRecord& record) { record.model = record.drive_slot = ""; };
+  const auto remove_description = [](MemberRecord& record) {
+    record.model = record.drive_slot = record.server = record.rack = "";
+  };
   std::ranges::for_each(checkpoint.slots, remove_description);
   std::ranges::for_each(checkpoint.pending_switches, remove_description, &SwitchRecord::outgoing_disk);
   checkpoint.former_drives.clear();

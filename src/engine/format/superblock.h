@@ -65,6 +65,9 @@ struct MemberRecord {
   bool has_abandoned_copy = false;  // The last copy of this disk has ended because its target was given up.
   SlotRole role = SlotRole::kPrimary;
   uint32_t mirrored_member = 0;  // Of a mirror.
+  // As the disk server of the last session has reported them.
+  std::string server{};
+  std::string rack{};
 
   // A former disk is often dead or hung, so only its own connection attempts wait for it.
   bool has_active_role() const { return role == SlotRole::kPrimary || role == SlotRole::kCopyTarget; }
@@ -76,6 +79,7 @@ struct MemberRecord {
     archive.visit_ignorable(5, self.model, self.drive_slot);
     archive.visit_ignorable(6, self.is_copy_declined, self.has_abandoned_copy);
     archive.visit_required(7, self.role, self.mirrored_member);
+    archive.visit_ignorable(8, self.server, self.rack);
   }
 };
 

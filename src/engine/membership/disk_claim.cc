@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "engine/checkpoint/previous_path.h"
+#include "engine/membership/server_limit.h"
 #include "engine/membership/shared_drive.h"
 #include "engine/takeover/disk_usage.h"
 
@@ -42,7 +43,10 @@ Status check_former_disk(const MemberTable& table, const Superblock& superblock,
 
 Task<Status> check_claimable(MemberTable& table, DiskHandle& disk, ClaimOptions options) {
   ECVOL_CO_RETURN_IF_ERROR(co_await check_new_disk(table, disk, options));
-  if (!options.force) co_return Status{};
+  if (!options.force) {
+    if (!options.member) co_return Status{};
+    co_return check_new_server(table, disk.get_address(), disk.get_drive_identity().server, *options.member);
+  }
   const Result<Superblock> superblock = co_await disk.read_superblock();
   if (!superblock.ok() || is_own_disk(table, superblock, options) ||
       encode_value(*superblock) == options.watched_superblock)
@@ -147,6 +151,7 @@ Task<Result<Uuid>> claim_new_disk(MemberTable& table, std::string address, Claim
   ECVOL_CO_RETURN_IF_ERROR(co_await table.checkpointer.commit_checkpoint(table.context.get_io_deadline()));
   const Result<Superblock> superblock = co_await disk->claim_disk(table.set_uuid, table.layout);
   if (!superblock.ok()) co_return superblock.status();
+  table.claimed_servers[superblock->disk_uuid] = disk->get_drive_identity().server;
   co_return superblock->disk_uuid;
 }
 

@@ -10,6 +10,8 @@ struct ClaimOptions {
   // This disk may be overwritten although it is a member: with `force`, or if it is an older copy.
   std::optional<Uuid> overwritable_uuid;
   std::vector<uint8_t> watched_superblock{};  // Encoded, from watch_forced_disk(). Empty if the disk had none.
+  std::optional<uint32_t>
+      member{};  // That gets the disk. The limit of the disk's server applies unless `force` is set.
 };
 
 // Fails unless `options` allow the disk to be overwritten. Does not look for other running sets.

@@ -62,7 +62,8 @@ Status DiskCommands::check_replacement(uint32_t member, const ReplaceOptions& op
 
 Task<Status> DiskCommands::replace_disk(uint32_t member, std::string address, ReplaceOptions options) {
   ECVOL_CO_RETURN_IF_ERROR(check_member_index(member));
-  ClaimOptions claim_options{.force = options.force, .overwritable_uuid = table_.state.slots[member].disk_uuid};
+  ClaimOptions claim_options{
+      .force = options.force, .overwritable_uuid = table_.state.slots[member].disk_uuid, .member = member};
   if (options.force) ECVOL_CO_RETURN_IF_ERROR(co_await watch_forced_disk(table_, address, claim_options));
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());

@@ -34,7 +34,7 @@ MemberTable::MemberTable(Context& set_context, Sessions& set_sessions, Validity&
     const bool is_switching = std::ranges::count(state.pending_switches, slot, &SwitchRecord::member) != 0;
     const bool is_unused = !is_observed && record.confirmed == CheckpointId{};
     member.assign_disk(is_mirror || is_switching || is_unused ? kFirstSequence : 0, get_time());
-    member.restore_drive_identity({record.model, record.serial_number, record.drive_slot});
+    member.restore_drive_identity({record.model, record.serial_number, record.drive_slot, record.server, record.rack});
     if (!is_observed) member.presume_unreachable(get_time());
     if (record.is_out_of_sync) member.record_out_of_sync(kFirstSequence);
     if (record.is_offline) member.set_offline(get_time());

@@ -52,6 +52,10 @@ class MemberTable {
 
   BitMask list_mirrors() const { return state.list_slots(SlotRole::kCopyTarget) | state.list_slots(SlotRole::kFormer); }
   bool has_copy() const { return !state.list_slots(SlotRole::kCopyTarget).is_empty(); }
+  std::string get_claimed_server(const Uuid& disk_uuid) const {
+    const auto entry = claimed_servers.find(disk_uuid);
+    return entry == claimed_servers.end() ? "" : entry->second;
+  }
   bool has_session(uint32_t slot) const { return sessions.get_session_id(slot) != kNoSession; }
   Member& get_member(uint32_t slot) { return slots.at(slot).member; }
   const Member& get_member(uint32_t slot) const { return slots.at(slot).member; }
@@ -128,6 +132,8 @@ class MemberTable {
   Checkpoint state;  // The content of the next checkpoint.
   std::vector<SlotEntry> slots;
   std::map<std::string, Uuid> reserved_spares;  // The disk that is being written at each such address.
+  // By disk, the server of each disk that this term has claimed, which may have had no session yet.
+  std::map<Uuid, std::string> claimed_servers;
 
  private:
   struct ExaminedPromise {

@@ -212,6 +212,8 @@ Checkpoint Membership::build_checkpoint() {
     state.slots[slot].model = drive.model;
     state.slots[slot].serial_number = drive.serial_number;
     state.slots[slot].drive_slot = drive.slot;
+    state.slots[slot].server = drive.server;
+    state.slots[slot].rack = drive.rack;
     state.slots[slot].media_error_count = sessions_.get_statistics(slot).media_error_count;
     state.slots[slot].checksum_error_count = sessions_.get_statistics(slot).checksum_error_count;
   }

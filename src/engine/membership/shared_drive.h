@@ -5,10 +5,12 @@
 
 namespace ecvol {
 
-// `Drive` has a model and a serial number. False for disks without a serial number.
+// `Drive` has a model, a serial number and a server. False for disks without a serial number. The virtual drives of two
+// servers often have the same one.
 template <typename Drive>
 bool is_same_drive(const Drive& first, const Drive& second) {
-  return !first.serial_number.empty() && first.serial_number == second.serial_number && first.model == second.model;
+  return !first.serial_number.empty() && first.serial_number == second.serial_number && first.model == second.model &&
+         (first.server == second.server || first.server.empty() || second.server.empty());
 }
 
 // Fails if the disk at `address` is on the same drive as the disk that `other_name` names.

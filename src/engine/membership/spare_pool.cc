@@ -6,6 +6,7 @@
 #include "engine/checkpoint/previous_path.h"
 #include "engine/membership/disk_claim.h"
 #include "engine/membership/member_connector.h"
+#include "engine/membership/server_limit.h"
 #include "engine/membership/shared_drive.h"
 
 namespace ecvol {
@@ -131,6 +132,7 @@ Task<> SparePool::keep_reserved(std::string address) {
       continue;
     }
     // A claim of the disk also ends these writes, so only the next reservation tells whether the spare has failed.
+    spare.server = reserved->disk.get_drive_identity().server;
     table_.reserved_spares[address] = reserved->superblock.disk_uuid;
     record_drive(address, reserved->disk.get_drive_identity(), reserved->superblock.disk_uuid);
     table_.sessions.changed.notify_all();
@@ -200,12 +202,30 @@ bool SparePool::needs_spare(uint32_t member) const {
   return !table_.state.find_copy_target(member) && table_.is_given_up(member) && table_.check_retention(member).ok();
 }
 
+Result<std::string> SparePool::choose_spare(uint32_t member) const {
+  Result<std::string> choice = make_error(ErrorCode::kNotFound, "no spare is usable");
+  uint32_t min_member_count = UINT32_MAX;
+  for (const std::string& address : table_.state.spare_addresses) {
+    const auto spare = spares_.find(address);
+    if (spare == spares_.end() || !spare->second.problem.ok()) continue;
+    const uint32_t member_count = count_other_members(table_, spare->second.server, member);
+    if (const Status status = check_new_server(table_, address, spare->second.server, member); !status.ok()) {
+      if (!choice.ok()) choice = status;
+    } else if (member_count < min_member_count) {
+      choice = address;
+      min_member_count = member_count;
+    }
+  }
+  return choice;
+}
+
 void SparePool::report_refused_spare(uint32_t member) {
   const bool was_refused = refused_members_.contains(member);
   refused_members_.erase(member);
   if (table_.state.spare_addresses.empty() || !table_.is_given_up(member)) return;
-  const Status status = table_.check_retention(member);
-  if (status.ok()) return;
+  Status status = table_.check_retention(member);
+  if (status.ok() && needs_spare(member)) status = choose_spare(member).status();
+  if (status.ok() || absl::IsNotFound(status)) return;
   refused_members_.insert(member);
   if (!was_refused)
     context_.emit_event(EventSeverity::kCritical, "spare_refused", "no spare replaces member {}: {}", member,
@@ -228,18 +248,17 @@ bool SparePool::needs_copy(uint32_t member) const {
 
 Task<> SparePool::activate_spares() {
   std::vector<std::string>& addresses = table_.state.spare_addresses;
-  const auto is_usable = [&](const std::string& address) { return !get_problems().contains(address); };
   while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
     // A spare gets another address when a member is found at its own.
     for (const std::string& address : addresses) watch_spare(address);
     for (const uint32_t member : table_.layout.get_all_members()) {
       report_refused_spare(member);
       if (!needs_spare(member) && !needs_copy(member)) continue;
-      const auto usable = std::ranges::find_if(addresses, is_usable);
-      if (usable == addresses.end()) continue;
+      const Result<std::string> choice = choose_spare(member);
+      if (!choice.ok()) continue;
       // The rotation gives the next attempt another spare.
-      std::ranges::rotate(addresses, usable + 1);
-      const std::string address = addresses.back();
+      std::ranges::rotate(addresses, std::ranges::find(addresses, *choice) + 1);
+      const std::string& address = *choice;
       Task<Status> change = needs_spare(member) ? activate_spare(member, address) : copy_to_spare(member, address);
       const Status status = co_await change;
       if (status.ok() || context_.scope.is_stopped()) continue;
@@ -256,7 +275,7 @@ Task<Status> SparePool::activate_spare(uint32_t member, std::string address) {
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
   if (!needs_spare(member) || !is_listed(address)) co_return Status{};
-  const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {});
+  const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {.member = member});
   if (!disk_uuid.ok() || !needs_spare(member)) co_return disk_uuid.status();
   table_.assign_disk(member, *disk_uuid, address);
   context_.counters.spare_activations.add();
@@ -268,7 +287,7 @@ Task<Status> SparePool::copy_to_spare(uint32_t member, std::string address) {
   const Result<MemberTable::ChangeLock> lock = co_await table_.lock_changes();
   ECVOL_CO_RETURN_IF_ERROR(lock.status());
   if (!needs_copy(member) || !is_listed(address)) co_return Status{};
-  const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {});
+  const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {.member = member});
   if (!disk_uuid.ok() || !needs_copy(member)) co_return disk_uuid.status();
   table_.start_copy(member, *disk_uuid, address);
   context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is failing, and is copied to {}", member,

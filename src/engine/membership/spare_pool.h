@@ -28,6 +28,7 @@ class SparePool {
  private:
   struct Spare {
     Status problem;
+    std::string server;  // As of its last reservation.
   };
   struct ReservedSpare {
     DiskHandle disk;
@@ -46,6 +47,9 @@ class SparePool {
   Task<Result<ReservedSpare>> reserve_spare(std::string address);
   Task<Status> check_spare(std::string address);
   bool needs_spare(uint32_t member) const;
+  // The usable spare whose server has the fewest other members. Fails with kNotFound if none is usable, and with the
+  // reason if the limit of each one's server forbids it.
+  Result<std::string> choose_spare(uint32_t member) const;
   void report_refused_spare(uint32_t member);
   bool needs_copy(uint32_t member) const;
   Task<> activate_spares();

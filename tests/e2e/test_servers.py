@@ -1,0 +1,89 @@
+"""A set that is spread over servers, which `ecvol cluster up --servers` starts."""
+
+import json
+import signal
+import subprocess
+
+import pytest
+
+from harness import BIN_DIRECTORY, run_ecvol, run_program, wait_until
+
+BENCH = BIN_DIRECTORY / "ecvol-bench"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Member i is on server i. The controllers are on the servers 6, 0 and 1."""
+    return start_cluster("--servers", 7, "--volatile-cache", disk_size="128MiB")
+
+
+def select_active_controller(cluster, excluded_servers=()):
+    """Returns the controller's server."""
+    def find_server():
+        for index, controller in enumerate(cluster.controllers):
+            if controller["server"] in excluded_servers:
+                continue
+            cluster.select_controller(index)
+            if cluster.get_status()["state"] in ("healthy", "degraded", "rebuilding"):
+                return controller["server"]
+        return None
+
+    return wait_until(find_server, "an active controller")
+
+
+def wait_for_writes(cluster):
+    def count_written_bytes():
+        return sum(member["written_bytes"] for member in cluster.get_status()["members"])
+
+    expected_bytes = count_written_bytes() + 2**21
+    wait_until(lambda: count_written_bytes() >= expected_bytes, "writes to the members")
+
+
+@pytest.mark.parametrize("verb, servers", [("kill", ("server6", "server0")), ("pause", ("server6", "server1")),
+                                           ("cut", ("server6", "server3")), ("erase", ("server0", "server1"))])
+def test_loss_of_two_servers_fails_no_request(cluster, agent, work_directory, verb, servers):
+    for name in ("a", "b"):
+        cluster.create_volume(name, "8MiB")
+    history_path = work_directory / "history"
+    with subprocess.Popen([BENCH, "history", "record", history_path, "--address", agent.socket, "--volume", "a,b",
+                           "--duration", "1h", "--stall-interval", "0", "--read-back"]) as recorder:
+        try:
+            wait_until(lambda: len(agent.list_workers()) == 1, "the recorder's worker")
+            wait_for_writes(cluster)
+            for server in servers:
+                cluster.run_verb(verb, server)
+            select_active_controller(cluster, servers)
+            wait_for_writes(cluster)
+            for server in servers:
+                cluster.run_verb({"pause": "resume", "cut": "heal"}.get(verb, "restart"), server)
+            cluster.wait_for_state("healthy")
+            wait_for_writes(cluster)
+        finally:
+            recorder.send_signal(signal.SIGTERM)
+    assert recorder.returncode == 0
+    # The limits for the replies are the campaign's subject. Here they would measure the test machine.
+    report = run_program(BENCH, "history", "check", history_path, "--agent", "--within-parity", "--json",
+                         "--reply-timeout", "60s", "--resume-timeout", "60s").stdout
+    print(report)
+
+
+def test_status_counts_the_servers_that_may_fail(cluster):
+    status = cluster.get_status()
+    assert [member["server"] for member in status["members"]] == [f"server{index}" for index in range(6)]
+    assert "tolerates 2 more disk failures, or 2 servers" in cluster.run_admin("status").stdout
+    cluster.run_admin("disk", "replace", 5, cluster.disks[7]["uri"])  # It is on server0.
+    cluster.finish_rebuild()
+    wait_until(lambda: cluster.get_status()["tolerated_server_failure_count"] == 1, "a limit of one server")
+    nodes = json.loads(cluster.run_verb("kill", "server0", "--json").stdout)["nodes"]
+    assert [(node["name"], node["state"]) for node in nodes] == [
+        (name, "stopped") for name in ("controller1", "disk0", "disk7")]
+    wait_until(lambda: cluster.get_status()["tolerated_failure_count"] == 0, "the loss of two members")
+
+
+def test_too_few_servers_need_force_and_cause_a_warning(start_cluster, work_directory):
+    result = run_ecvol("cluster", "up", work_directory / "refused", "--servers", 2, "--data", 4, "--parity", 2,
+                       "--disk-size", "128MiB", expected_status=1)
+    assert "server server0 would hold 3 members" in result.stderr
+    cluster = start_cluster("--servers", 2, "--format-argument=--force", disk_size="128MiB")
+    cluster.wait_for_state("healthy")
+    assert "members 0, 2, 4 are on server server0" in cluster.run_admin("health", expected_status=1).stdout
