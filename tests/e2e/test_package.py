@@ -38,7 +38,7 @@ def test_packages_run_a_set_and_document_every_command(work_directory):
 
     version = run_program(ecvol, "--version").stdout.split()[1]
     assert f"\n## {version}\n" in (package_root / "usr/share/doc/ecvol/CHANGELOG.md").read_text()
-    for name in ("ecvold", "ecvol-disk", "ecvol-bench"):
+    for name in ("ecvold", "ecvol-disk", "ecvol-diskd", "ecvol-bench"):
         assert run_program(package_root / "usr/bin" / name, "--version").stdout == f"{name} {version}\n"
 
     pages = {path.name: gzip.decompress(path.read_bytes()).decode().replace("\\-", "-")
@@ -50,7 +50,11 @@ def test_packages_run_a_set_and_document_every_command(work_directory):
     script_path = package_root / "usr/share/bash-completion/completions/ecvol"
     assert run_program("bash", "-c", completion, script_path).stdout == "replace\n"
     assert run_program("bash", "-c", completion.replace("disk repl", "cluster era"), script_path).stdout == "erase\n"
-    assert (package_root / "usr/lib/systemd/system/ecvold@.service").is_file()
+    for name in ("ecvold", "ecvol-diskd"):
+        assert (package_root / f"usr/lib/systemd/system/{name}@.service").is_file()
+    (work_directory / "disks.psk").write_text("pod:00112233445566778899aabbccddeeff\n")
+    run_program(package_root / "usr/bin/ecvol-diskd", "--config", package_root / "usr/share/ecvol/diskd.toml",
+                "--disk", "bay1", "--psk-file", work_directory / "disks.psk", "--check-config")
     assert (package_root / "usr/share/ecvol/grafana/ecvol.json").is_file()
 
     documents = list((package_root / "usr/share/doc/ecvol").rglob("*.md"))

@@ -13,6 +13,7 @@ namespace {
 
 struct BenchmarkOptions {
   std::string address;
+  std::string psk_file;
   pid_t disk_process_id = 0;
   bool is_write = false;
   uint64_t request_size = kBlockSize;
@@ -77,6 +78,7 @@ class Batch {
 
 Task<LatencyHistogram> run_connection(BenchmarkOptions options) {
   SystemDiskConnector connector;
+  ECVOL_CHECK(connector.load_key(options.psk_file).ok(), options.psk_file);
   DiskConnectOptions connect_options{DiskAccess::kJoin, kReservationKey, options.traffic_class};
   Result<std::unique_ptr<DiskConnection>> connection;
   while (!(connection = co_await connector.connect_disk(options.address, connect_options)).ok()) {
@@ -140,6 +142,7 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Measures the transport against a running ecvol-disk, whose content it overwrites.");
   app.add_option("address", options.address, "nbd://HOST:PORT")->required();
   app.add_option("pid", options.disk_process_id, "The disk's process, for its CPU time")->required();
+  app.add_option("--psk-file", options.psk_file, "The key of the disk");
   app.add_flag("--write", options.is_write, "Write with FUA instead of reading");
   app.add_option("--size", options.request_size, "Bytes per request")->transform(CLI::AsSizeValue(false));
   app.add_option("--batch", options.batch_size, "Requests per batch");
