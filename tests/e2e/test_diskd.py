@@ -109,7 +109,8 @@ def test_client_without_the_key_is_refused(devices):
         other_key_path.write_text(f"{user}:{secrets.token_hex(32)}\n")
         result = run_ecvol("examine", "--disk-psk-file", other_key_path, devices.uris[0], expected_status=1)
         assert "does not have the key" in result.stderr
-    assert "TLS" in run_program("nbdinfo", f"{devices.uris[0]}/reserve/bulk/1", expected_status=1).stderr
+    with pytest.raises(nbd.Error, match="not supported"):  # libnbd's errno for NBD_REP_ERR_TLS_REQD.
+        nbd.NBD().connect_uri(f"{devices.uris[0]}/reserve/bulk/1")
     result = run_ecvol("examine", "--disk-psk-file", devices.key_path, devices.uris[0], expected_status=1)
     assert "no valid superblock" in result.stderr
 

@@ -62,9 +62,8 @@ def test_loss_of_two_servers_fails_no_request(cluster, agent, work_directory, ve
             recorder.send_signal(signal.SIGTERM)
     assert recorder.returncode == 0
     # The limits for the replies are the campaign's subject. Here they would measure the test machine.
-    report = run_program(BENCH, "history", "check", history_path, "--agent", "--within-parity", "--json",
-                         "--reply-timeout", "60s", "--resume-timeout", "60s").stdout
-    print(report)
+    run_program(BENCH, "history", "check", history_path, "--agent", "--within-parity", "--reply-timeout", "60s",
+                "--resume-timeout", "60s")
 
 
 def test_status_counts_the_servers_that_may_fail(cluster):
