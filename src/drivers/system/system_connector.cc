@@ -17,8 +17,12 @@ Result<HostPort> parse_nbd_disk_address(std::string address) {
 Status SystemDiskConnector::load_key(const std::string& psk_file) {
   Result<std::shared_ptr<const nbd::TlsCredentials>> credentials =
       nbd::load_client_tls_credentials({.psk_file = psk_file});
-  if (credentials.ok()) credentials_ = *credentials;
-  return credentials.status();
+  if (!credentials.ok()) {
+    return make_error(credentials.status().code(), "disk_psk_file must have exactly one key: {}",
+                      get_message(credentials.status()));
+  }
+  credentials_ = *credentials;
+  return {};
 }
 
 Task<Result<std::unique_ptr<DiskConnection>>> SystemDiskConnector::connect_disk(std::string address,

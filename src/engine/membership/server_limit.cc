@@ -16,7 +16,7 @@ Status check_server_limit(const std::string& address, const std::string& server,
   return make_error(
       ErrorCode::kFailedPrecondition,
       "with disk {}, server {} would hold {} members, and its loss would stop a set with parity_count={}; "
-      "use a disk of another server, or accept that with --force",
+      "use a disk of another server, or accept that with --force of format or disk replace",
       address, server, other_member_count + 1, parity_count);
 }
 
