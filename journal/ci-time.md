@@ -50,4 +50,37 @@ and a disk process spun at its exit while LeakSanitizer traced it. With four CPU
 A sanitizer's worker therefore has four CPUs again, with 2, 3 and 4 workers. **That misses the 20 minutes:** the builds, the lint and the simulator took 756 s with a warm compiler cache, and the real-time tests take longer.
 Giving four CPUs only to the benchmark's tests should save about five minutes, and has not been tried. The scale test of 20+4 took 808 s under TSan on two CPUs, and bounds any such split.
 
-Unity files also link more than a program uses. `ecvol-bench` got the agent's instantiations of `std::regex`, which cpp-httplib then called. TSan does not see that library's guards of static variables, and reported races, so the matchers are suppressed.
+Unity files also link more than a program uses. `ecvol-bench` got the agent's instantiations of `std::regex`, which cpp-httplib then called. TSan does not see that library's guards of static variables, and reported races, so the matchers were suppressed.
+
+## The suppression was too narrow
+
+`test_record_machines.py` then failed once under TSan, with only a timeout to show. With the logs in the report, 3 of about 20 runs on loaded CPUs showed the cause:
+the recorder's two status threads compiled cpp-httplib's regular expressions at the same time, through the instrumented `_Scanner`, which fills the cache of
+`ctype::narrow`. TSan ended the recorder. Neither the agent nor a collision of addresses was involved.
+
+`grow.cc`, the only user of `std::regex`, is now a library that only the agent links, and the suppression is gone. 60 of 60 runs passed, and `test_programs.py`
+fails if the copy returns. Hiding the programs' `std::` symbols with a version script would be more general, and was not tried, because it could also hide data that libraries share.
+
+## The simulator under TSan, and two classes of end-to-end tests
+
+The run took 815 s for the builds, the lint and the simulator, and 1,190 s for the real-time tests under TSan. All figures below are from a machine
+with a load of 50 to 110 on 32 CPUs, so **the duration of the whole run after these changes is an estimate: about 22 minutes.**
+
+| Change | Result |
+|---|---|
+| With its memory accesses ignored, the simulator's TSan build checked only the use of mutexes. The runtime does that for an uninstrumented program too, so it is preloaded into the release build. | Ten tests took 15.3 CPU seconds against 11.3 without it, and all 1,628 take about 2,400. The TSan build took over four times as long as the release build. A planted inversion in a small program was reported. |
+| That run replaces the plain release run, and TSan no longer compiles the simulator's tests | Not measured by itself |
+| The end-to-end tests that are not `cpu_bound` run on one worker per CPU instead of one per four | Under TSan, ten workers on ten CPUs that other builds also used passed them in 3,891 worker seconds. |
+| Two expected failures compare sets of bytes | pytest printed the difference of two 4 KiB strings, as it does with `-v` or `CI=true`. That took 74 and 169 s. |
+
+Sharing CPUs among all tests failed. With six workers on ten loaded CPUs under TSan, five tests failed, and they keep their own CPUs:
+
+| Test | Failure |
+|---|---|
+| The campaign on 4+2 | Three replies took 5 to 8 s. |
+| The campaign with a spare | The set was healthy after a switch, and the member became absent 0.3 s later, which refused the scrub. |
+| The capped rebuild | No controller was killed in its 20 s. |
+| The benchmark's headline and the demo | The offered load exceeded the capacity, and the rebuild hardly advanced. |
+
+Running the real-time tests beside the builds, with the builds at idle priority, was rejected for the same reason.
+What remains is the simulator under ASan, the lint, and the scale test of 20+4, whose 517 s bound the `cpu_bound` run under TSan.

@@ -16,20 +16,31 @@ from harness import CRASH_PATTERN, Cluster, NamespaceCluster, check_logs, find_l
 # These take minutes under a sanitizer. They start first, so that no worker runs one while the others are idle.
 LONGEST_TEST_NAMES = ("test_real_geometry_recovers", "test_run_measures_the_headline", "test_many_volumes_trim_at_once",
                       "test_demo_resumes_the_rebuild", "test_random_faults_keep_every_promise[1-")
+# These modules run a load against time limits or take minutes, so scripts/test gives each of their tests its own CPUs.
+CPU_BOUND_MODULE_NAMES = ("test_benchmark", "test_campaign", "test_corruption_under_load", "test_demo",
+                          "test_local_drives", "test_real_size", "test_scale", "test_slow_link")
+MIN_EXCLUSIVE_CPU_COUNT = 2
+SHARED_GROUP_CPU_COUNT = 4
 
 
 def pytest_configure() -> None:
-    """Gives each parallel worker its own CPUs, so that a test's time limits do not depend on the other tests."""
+    """Confines each parallel worker to a group of CPUs, which it shares only if there are too few for all workers."""
     if (worker_name := os.environ.get("PYTEST_XDIST_WORKER")) is None:
         return
     cpus = sorted(os.sched_getaffinity(0))
+    group_count = int(os.environ["PYTEST_XDIST_WORKER_COUNT"])
+    if group_count * MIN_EXCLUSIVE_CPU_COUNT > len(cpus):
+        group_count = max(1, len(cpus) // SHARED_GROUP_CPU_COUNT)
     # A worker that replaces a crashed one gets the next number.
-    group_count = min(int(os.environ["PYTEST_XDIST_WORKER_COUNT"]), len(cpus))
     index = int(worker_name.removeprefix("gw")) % group_count
     os.sched_setaffinity(0, cpus[index * len(cpus) // group_count:(index + 1) * len(cpus) // group_count])
 
 
+@pytest.hookimpl(tryfirst=True)  # Before the selection by markers.
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    for item in items:
+        if item.path.stem in CPU_BOUND_MODULE_NAMES:
+            item.add_marker("cpu_bound")
     items.sort(key=lambda item: not item.name.startswith(LONGEST_TEST_NAMES))
 
 

@@ -132,7 +132,7 @@ def test_write_that_a_relay_holds_never_overwrites_a_newer_one(cluster, is_share
         client.write_range(0, b"\2" * 4096)
         client.disconnect()
         session.deliver_requests()
-    assert RawClient(uri).read_range(0, 4096) == b"\2" * 4096
+    assert set(RawClient(uri).read_range(0, 4096)) == {2}  # pytest takes a minute to print a difference of 4 KiB.
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live writer is not disconnected for another's read")
@@ -142,7 +142,7 @@ def test_read_of_another_client_fixes_the_outcome_of_a_held_write(cluster):
         session = hold_write(relay, f"nbd://{relay.address}/db")
         first_data = reader.read_range(0, 4096)
         session.deliver_requests()
-    assert reader.read_range(0, 4096) == first_data
+    assert set(reader.read_range(0, 4096)) == set(first_data)
 
 
 @pytest.mark.parametrize("is_shared", [False, True])
