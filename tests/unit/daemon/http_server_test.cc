@@ -63,15 +63,15 @@ TEST_F(HttpServerTest, UnknownPathGetsAnErrorDocument) {
 // accept() fails with EINVAL while the socket does not listen.
 TEST(HttpAcceptTest, ServerAcceptsAgainAfterAnError) {
   Listener listener = listen_on("127.0.0.1:0", false).value();
-  const int socket = listener.socket.get();
-  ASSERT_EQ(shutdown(socket, SHUT_RD), 0);
+  const FileDescriptor socket(dup(listener.socket.get()));  // The server's thread closes the original.
+  ASSERT_EQ(shutdown(socket.get(), SHUT_RD), 0);
   HttpServer server;
   server.Get("/", [](const httplib::Request&, httplib::Response& response) { response.body = "served"; });
   server.start_serving(std::move(listener));
   std::this_thread::sleep_for(100ms);
-  ASSERT_EQ(listen(socket, 1), 0);
+  ASSERT_EQ(listen(socket.get(), 1), 0);
   SocketAddress address{.length = sizeof(sockaddr_storage)};
-  ASSERT_EQ(getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.length), 0);
+  ASSERT_EQ(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length), 0);
   httplib::Client client("127.0.0.1", get_port(address));
   client.set_read_timeout(60s);
   const httplib::Result response = client.Get("/");
