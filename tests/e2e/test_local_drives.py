@@ -7,12 +7,33 @@ import pytest
 from harness import check_logs, run_program
 from test_benchmark import BENCH, RUN_TIMEOUT, SHORT_RUN, SMALLEST_SET
 from test_campaign import needs_loop_devices
+from test_real_size import run_scale_model
+
+
+@pytest.fixture(autouse=True)
+def skip_under_tsan():
+    if b"__tsan_init" in BENCH.read_bytes():
+        pytest.skip("TSan does not see that an io_uring completion orders the emulator's copy before the driver's")
+
+
+@needs_loop_devices
+def test_whole_rebuild_on_compact_stores_survives_a_takeover(memory_directory):
+    run_scale_model(memory_directory, "--local-drives", "--distributions", "uniform",
+                    "--set", "engine.checksum_cache_size=0",
+                    "--phases", "healthy:0.5s,rebuilding:10%,takeover:30%,replacement_restart")
+    output_directory = memory_directory / "output"
+    report = json.loads((output_directory / "result.json").read_text())
+    phases = {phase["name"]: phase for phase in report["scenarios"]}
+    assert phases["healthy"]["runs"][0]["counters"]["table_block_reads"] > 0
+    assert phases["read_back"]["metrics"]["block_count"]["median"] > 0
+    assert phases["read_back"]["metrics"]["offline_member_count"]["median"] == 2
+    assert report["totals"]["wrong_block_count"] == report["totals"]["failed_request_count"] == 0
+    check_logs(output_directory.glob("logs/*/*.log"))
+    assert list(memory_directory.iterdir()) == [output_directory]
 
 
 @needs_loop_devices
 def test_rebuild_and_disk_faults_on_emulated_drives(memory_directory):
-    if b"__tsan_init" in BENCH.read_bytes():
-        pytest.skip("TSan does not see that an io_uring completion orders the emulator's copy before the driver's")
     output_directory = memory_directory / "output"
     result = run_program(BENCH, "run", "--local-drives", *SMALLEST_SET, *SHORT_RUN, "--json",
                          "--scenarios", "rebuild,disk_outage,slow_disk_reads,catch_up",

@@ -48,6 +48,7 @@ ClusterOptions make_cluster_options(const BenchmarkSetup& setup, SetKind kind) {
   options.disk_arguments.push_back(setup.compact ? fmt::format("--store-size={}", setup.compact->store_size)
                                                  : "--preallocate");
   if (setup.has_emulated_drives()) {
+    if (setup.compact) options.emulator_store_size = setup.compact->store_size;
     const size_t emulator_cpu_count = std::min<size_t>(setup.emulator_thread_count, options.cpus.size());
     options.emulator_cpus.assign(options.cpus.end() - emulator_cpu_count, options.cpus.end());
     options.cpus.resize(std::max<size_t>(1, options.cpus.size() - emulator_cpu_count));
@@ -182,6 +183,8 @@ uint64_t BenchmarkSet::get_controller_peak_bytes() const {
 }
 
 Result<double> BenchmarkSet::read_store_fraction(uint32_t member_index) const {
+  if (const LoopDisk* const disk = cluster_.find_loop_disk(members_[member_index]))
+    return static_cast<double>(disk->get_used_store_bytes()) / setup_.compact->store_size;
   const Result<std::string> reply = cluster_.send_disk_command(members_[member_index], "store-usage");
   const Result<uint64_t> used_bytes = reply.ok() ? parse_count(*reply) : reply.status();
   if (!used_bytes.ok()) return used_bytes.status();

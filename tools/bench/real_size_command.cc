@@ -162,6 +162,7 @@ void add_real_size_command(CLI::App& app) {
   command.get_option("--disk-size")->description("Size of each disk");
   command.get_option("--volumes")->description("Number of volumes, which cover the whole capacity");
   add_compact_options(command, *setup.compact);
+  add_local_drive_options(command, setup);
   add_generator_options(command, setup);
   add_output_options(command, setup, options->output_directory, options->fails_on_miss);
   set_command_handler(command, [options] { return run_real_size(*options); });

@@ -171,16 +171,7 @@ void add_run_command(CLI::App& app) {
   add_main_load_options(command, options->setup, options->distributions);
   add_duration_options(command, options->setup);
   add_set_options(command, options->setup);
-  command
-      .add_flag_callback(
-          "--local-drives", [options] { options->setup.disk_backend = DiskBackend::kEmulatedNvme; },
-          "Use emulated NVMe drives under the block device driver; needs root")
-      ->excludes("--profile", "--disk-option");
-  command
-      .add_option("--emulator-threads", options->setup.emulator_thread_count,
-                  "Each takes one of the set's CPUs [8 of 26]")
-      ->check(CLI::Range(1, 64))
-      ->needs("--local-drives");
+  add_local_drive_options(command, options->setup);
   add_generator_options(command, options->setup);
   add_output_options(command, options->setup, options->output_directory, options->fails_on_miss);
   command.add_option("--reuse", options->reused_directory, "Use the set of `ecvol-bench up` in this directory")

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/units.h"
+#include "io/cpu_topology.h"
 #include "io/event_loop.h"
 #include "tools/cluster/memory_usage.h"
 
@@ -48,7 +49,10 @@ MachineResources measure_resources(const std::filesystem::path& directory) {
   // An error reports the maximum, and creating the set then names the problem.
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(directory, error).available;
-  return {get_allowed_cpus(), std::min<uint64_t>(free_bytes, memory_bytes * kMemoryFractionForDisks)};
+  // In the order in which the controller assigns them, so that the generator and the disks get whole cores.
+  std::vector<int> cpus;
+  for (const CoreCpus& core : group_by_core(get_allowed_cpus())) cpus.insert(cpus.end(), core.begin(), core.end());
+  return {std::move(cpus), std::min<uint64_t>(free_bytes, memory_bytes * kMemoryFractionForDisks)};
 }
 
 BenchmarkSetup fit_to_machine(BenchmarkSetup setup, const MachineResources& resources) {

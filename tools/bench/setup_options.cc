@@ -25,6 +25,17 @@ void add_set_options(CLI::App& command, BenchmarkSetup& setup) {
       ->allow_extra_args(false);
 }
 
+void add_local_drive_options(CLI::App& command, BenchmarkSetup& setup) {
+  command
+      .add_flag_callback(
+          "--local-drives", [&setup] { setup.disk_backend = DiskBackend::kEmulatedNvme; },
+          "Use emulated NVMe drives under the block device driver; needs root")
+      ->excludes("--profile", "--disk-option");
+  command.add_option("--emulator-threads", setup.emulator_thread_count, "Each takes one of the set's CPUs [8 of 26]")
+      ->check(CLI::Range(1, 64))
+      ->needs("--local-drives");
+}
+
 void add_generator_options(CLI::App& command, BenchmarkSetup& setup) {
   command.add_option("--threads", setup.load_thread_count, "Load generator threads, each on its own CPU [6 of 32]")
       ->check(CLI::Range(1, 64));

@@ -10,6 +10,8 @@ namespace ecvol {
 
 // Adds the options that shape a new set.
 void add_set_options(CLI::App& command, BenchmarkSetup& setup);
+// Must follow add_set_options().
+void add_local_drive_options(CLI::App& command, BenchmarkSetup& setup);
 // Adds the options of the load generator's threads.
 void add_generator_options(CLI::App& command, BenchmarkSetup& setup);
 // Adds the main load's rate and distributions, and --skip-read-back.

@@ -174,7 +174,8 @@ Status LocalCluster::create_loop_disks() {
                                   .size = options_.disk_size,
                                   .sector_size = results.size() % 2 == 0 ? 512U : 4096U,
                                   .has_file_system = options_.disk_backend == DiskBackend::kFreezableLoop,
-                                  .is_emulated = is_emulated};
+                                  .is_emulated = is_emulated,
+                                  .store_size = options_.emulator_store_size};
     results.push_back(std::async(is_emulated ? std::launch::async : std::launch::deferred, LoopDisk::create, options));
   }
   for (ClusterNode& node : disks_) {
@@ -215,8 +216,9 @@ Status LocalCluster::destroy_cluster() const {
   for (const ClusterNode& node : list_nodes()) status.Update(kill_node(node));
   ECVOL_RETURN_IF_ERROR(status);
   for (const ClusterNode& node : list_nodes()) {
-    for (const char* extension : {".img", ".img.reservation", ".img.state", ".sock", ".log", ".pid", ".cut", ".lock",
-                                  ".members.json", ".members.json.new", ".events.jsonl", ".events.jsonl.1"}) {
+    for (const char* extension :
+         {".img", ".img.reservation", ".img.state", ".img.store", ".sock", ".log", ".pid", ".cut", ".lock",
+          ".members.json", ".members.json.new", ".events.jsonl", ".events.jsonl.1"}) {
       ECVOL_RETURN_IF_ERROR(remove_file(get_node_path(node, extension)));
     }
   }

@@ -47,6 +47,7 @@ struct ClusterOptions {
   // If set, the disks run on these CPUs instead, each with one polling thread.
   std::vector<int> disk_cpus;
   std::vector<int> emulator_cpus;           // For kEmulatedNvme: one for each emulator thread.
+  uint64_t emulator_store_size = 0;         // For kEmulatedNvme: the size of each compact store, or zero for none.
   bool is_bound_to_parent = false;          // A node is killed when the process that started it ends.
   std::filesystem::path program_directory;  // Empty selects the directory of the running executable.
 

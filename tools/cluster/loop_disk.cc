@@ -33,6 +33,8 @@ Result<FileDescriptor> create_file(const fs::path& path, uint64_t size) {
 
 }  // namespace
 
+LoopDisk::LoopDisk(LoopDiskOptions options) : options_(std::move(options)), file_path_(options_.image_path) {}
+
 bool LoopDisk::is_supported() {
   // fsopen() mounts nothing, but needs the same privilege.
   return access(kLoopControlPath, W_OK) == 0 && FileDescriptor(syscall(SYS_fsopen, "ext4", 0));
@@ -45,10 +47,32 @@ Result<std::unique_ptr<LoopDisk>> LoopDisk::create(LoopDiskOptions options) {
   if (!disk->options_.is_emulated) return disk;
   disk->emulated_state_ = map_drive_state(disk->file_path_, /*creates_file=*/true);
   ECVOL_RETURN_IF_ERROR(check_result(disk->emulated_state_ ? 0 : -1, "map the emulator's state for", disk->file_path_));
+  if (disk->options_.store_size != 0) {
+    ECVOL_RETURN_IF_ERROR(disk->open_store());
+    return disk;
+  }
   const Result<std::unique_ptr<BackingFile>> file = BackingFile::open_file(disk->file_path_, std::nullopt);
   if (!file.ok()) return file.status();
   ECVOL_RETURN_IF_ERROR((*file)->preallocate());
   return disk;
+}
+
+// It initializes a blank store, which would stall the controller that first accesses the drive.
+Status LoopDisk::open_store() {
+  Result<std::unique_ptr<BackingFile>> file = BackingFile::open_file(get_file_path(), options_.store_size);
+  if (!file.ok()) return file.status();
+  ECVOL_RETURN_IF_ERROR((*file)->open_compact_store(options_.size));
+  store_file_ = *std::move(file);
+  return {};
+}
+
+fs::path LoopDisk::get_file_path() const {
+  return file_path_.string() + (options_.store_size != 0 ? kStoreFileSuffix : "");
+}
+
+uint64_t LoopDisk::get_used_store_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return store_file_ ? store_file_->get_compact_store()->get_used_bytes() : 0;
 }
 
 // The mount point is not beside the image, where the removal of a test's directory would block on it.
@@ -92,6 +116,7 @@ bool LoopDisk::is_hung() const {
 
 Status LoopDisk::plug_device() {
   const std::lock_guard lock(mutex_);
+  if (options_.store_size != 0 && !store_file_) ECVOL_RETURN_IF_ERROR(open_store());
   const FileDescriptor control(open(kLoopControlPath, O_RDWR | O_CLOEXEC));
   loop_config config{.fd = static_cast<uint32_t>(file_.get()), .block_size = options_.sector_size};
   config.info.lo_flags = LO_FLAGS_AUTOCLEAR;
@@ -112,6 +137,7 @@ Status LoopDisk::plug_device() {
 
 Status LoopDisk::unplug_device() {
   const std::lock_guard lock(mutex_);
+  store_file_.reset();
   if (!device_) return {};
   ECVOL_RETURN_IF_ERROR(set_hung(false));
   ECVOL_RETURN_IF_ERROR(set_failing(false));
@@ -154,6 +180,7 @@ Status LoopDisk::set_failing(bool is_failing) {
 Status LoopDisk::erase_content() {
   const std::lock_guard lock(mutex_);
   ECVOL_CHECK(!device_);
+  if (options_.store_size != 0) unlink(get_file_path().c_str());
   // A request that passed the capacity check before the unplugging may still reach the old file.
   if (file_) ECVOL_RETURN_IF_ERROR(check_result(unlink(file_path_.c_str()), "remove", file_path_));
   Result<FileDescriptor> file = create_file(file_path_, options_.size);

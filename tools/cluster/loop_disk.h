@@ -12,6 +12,8 @@
 
 namespace ecvol {
 
+class BackingFile;
+
 struct LoopDiskOptions {
   std::filesystem::path link_path;   // Becomes a symbolic link to the device, like the names in /dev/disk.
   std::filesystem::path image_path;  // A sparse file that is created to hold the content.
@@ -21,6 +23,8 @@ struct LoopDiskOptions {
   bool has_file_system = true;
   // In a process with the NVMe emulator, the device is an emulated drive. set_hung() then needs no file system.
   bool is_emulated = false;
+  // Unless zero, an emulated drive keeps its content in a compact store of this size, which only the emulator reads.
+  uint64_t store_size = 0;
 };
 
 // The device and the file system are released when the disk is destroyed or this process ends, even while the disk
@@ -33,7 +37,10 @@ class LoopDisk {
   static Result<std::unique_ptr<LoopDisk>> create(LoopDiskOptions options);
   ~LoopDisk();
 
-  const std::filesystem::path& get_file_path() const { return file_path_; }
+  // The file that holds the content.
+  std::filesystem::path get_file_path() const;
+  // The allocated bytes of the compact store of a plugged disk, and otherwise zero.
+  uint64_t get_used_store_bytes() const;
   bool is_plugged() const;
   bool is_hung() const;
   // Null unless the disk is emulated.
@@ -51,7 +58,8 @@ class LoopDisk {
   Status erase_content();
 
  private:
-  explicit LoopDisk(LoopDiskOptions options) : options_(std::move(options)), file_path_(options_.image_path) {}
+  explicit LoopDisk(LoopDiskOptions options);
+  Status open_store();
   Status mount_file_system();
 
   const LoopDiskOptions options_;
@@ -60,6 +68,7 @@ class LoopDisk {
   std::optional<Process> cleanup_process_;
   FileDescriptor file_;
   std::shared_ptr<EmulatedDriveState> emulated_state_;
+  std::unique_ptr<BackingFile> store_file_;  // While the disk is plugged.
   mutable std::recursive_mutex mutex_;
   FileDescriptor device_;
   bool is_hung_ = false;

@@ -13,15 +13,13 @@
 #include <filesystem>
 #include <limits>
 
+#include "base/huge_mapping.h"
 #include "tools/disk_server/copy_past_cache.h"
 
 namespace ecvol {
 namespace {
-constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1; glibc 2.36 lacks the name.
 
 constexpr uint64_t kMinSendfileLength = 64 * kKiB;
-// The zeros of thirteen disks are then far larger than the processor's caches.
-constexpr uint64_t kMaxZeroAreaSize = 64 * kMiB;
 
 Status validate_size(uint64_t size) {
   if (size != 0 && size % kBlockSize == 0 && size <= std::numeric_limits<off_t>::max()) return {};
@@ -176,7 +174,7 @@ Status BackingFile::open_compact_store(uint64_t disk_size) {
   ECVOL_RETURN_IF_ERROR(validate_size(disk_size));
   ECVOL_RETURN_IF_ERROR(map_content());
   if (mapped_content_ == nullptr) return make_error(ErrorCode::kResourceExhausted, "cannot populate '{}'", path_);
-  zero_area_size_ = std::min(size_ / 16 / kHugePageSize * kHugePageSize, kMaxZeroAreaSize);
+  zero_area_size_ = get_zero_area_size(size_);
   auto store = CompactStore::open_store({std::exchange(mapped_content_, nullptr), size_ - zero_area_size_}, disk_size);
   if (!store.ok()) return make_error(store.status().code(), "'{}': {}", path_, get_message(store.status()));
   compact_store_ = *std::move(store);
@@ -184,22 +182,11 @@ Status BackingFile::open_compact_store(uint64_t disk_size) {
 }
 
 Status BackingFile::map_content() {
-  // The kernel places a mapping on a huge-page boundary only if the mount has huge pages, so this one is placed by
-  // hand.
-  void* const area =
-      mmap(nullptr, size_ + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (area == MAP_FAILED) return make_io_error("map", 0);
-  mapped_area_ = {static_cast<uint8_t*>(area), size_ + kHugePageSize};
-  const auto address = reinterpret_cast<uintptr_t>(area);
-  uint8_t* const content = mapped_area_.data() + (round_up(address, kHugePageSize) - address);
-  if (mmap(content, size_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, get_descriptor(), 0) == MAP_FAILED) {
-    return make_io_error("map", 0);
-  }
-  // Huge pages are an optimization, and the kernel may refuse them. It collapses only ranges that have a page.
-  for (uint64_t offset = 0; offset + kHugePageSize <= size_; offset += kHugePageSize) {
-    madvise(content + offset, kBlockSize, MADV_POPULATE_WRITE);
-    madvise(content + offset, kHugePageSize, kMadviseCollapse);
-  }
+  uint8_t* const content = map_file_aligned(get_descriptor(), size_);
+  if (content == nullptr) return make_io_error("map", 0);
+  mapped_area_ = {content, size_};
+  for (uint64_t offset = 0; offset + kHugePageSize <= size_; offset += kHugePageSize)
+    allocate_huge_page(content + offset);
   // fallocate() reports a lack of space, but leaves the pages to be touched on their first use.
   if (madvise(content, size_, MADV_POPULATE_WRITE) != 0) {
     return fallocate(get_descriptor(), 0, 0, size_) == 0 ? Status() : make_io_error("preallocate", 0);

@@ -97,7 +97,7 @@ Result<std::unique_ptr<CompactStore>> CompactStore::open_store(MutableBytes memo
   }
   std::unique_ptr<CompactStore> store(new CompactStore(memory));
   Header& header = *store->header_;
-  if (is_all_zero(memory.first(kBlockSize))) {
+  if (std::ranges::count(memory.first(kBlockSize), 0) == kBlockSize) {
     std::memset(memory.data(), 0, index_size);
     publish_value(header.disk_size, disk_size);
   }

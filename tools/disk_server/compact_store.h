@@ -5,6 +5,7 @@
 // two. Any other block is stored whole.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <mutex>
 
@@ -12,6 +13,12 @@
 #include "base/status.h"
 
 namespace ecvol {
+
+// The end of a store's file holds zeros, from which long reads are served. Those of thirteen disks are far larger than
+// the processor's caches.
+constexpr uint64_t get_zero_area_size(uint64_t file_size) {
+  return std::min(file_size / 16 / kHugePageSize * kHugePageSize, 64 * kMiB);
+}
 
 // Thread-safe. All state is in `memory`, so another process may open the store while no request is running. If the
 // process is killed during a write, each block is entirely old or entirely new.

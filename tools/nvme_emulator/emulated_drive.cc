@@ -17,19 +17,6 @@ namespace {
 // Its size is the default of fs.nr_open. Null is a descriptor that has not been examined.
 std::array<const EmulatedDrive*, size_t{1} << 20> drives_by_descriptor;
 
-// The address is aligned, so that the file's huge pages are mapped as such.
-MutableBytes map_image(const std::string& path, uint64_t size) {
-  const int file = open(path.c_str(), O_RDWR | O_CLOEXEC);
-  check_system_call(file >= 0, "open");
-  size_t area_size = size + kHugePageSize;
-  void* address = mmap(nullptr, area_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  check_system_call(address != MAP_FAILED, "mmap");
-  std::align(kHugePageSize, size, address, area_size);
-  check_system_call(mmap(address, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file, 0) != MAP_FAILED, "mmap");
-  close(file);
-  return {static_cast<uint8_t*>(address), size};
-}
-
 const EmulatedDrive* examine_descriptor(int descriptor) {
   struct stat attributes{};
   uint64_t disk_sequence = 0;
@@ -49,7 +36,7 @@ const EmulatedDrive* examine_descriptor(int descriptor) {
   // The count is read before the capacity, so that an unplugging shows in at least one of them.
   drive.unplug_count = drive.state->unplug_count;
   uint64_t size = 0;
-  if (ioctl(descriptor, BLKGETSIZE64, &size) == 0 && size != 0) drive.content = map_image(image_path, size);
+  if (ioctl(descriptor, BLKGETSIZE64, &size) == 0 && size != 0) drive.media.emplace(image_path, size, *drive.state);
   return &drive;
 }
 
@@ -60,8 +47,7 @@ const EmulatedDrive* find_emulated_drive(int descriptor) {
   const std::atomic_ref cached_drive(drives_by_descriptor[descriptor]);
   const EmulatedDrive* drive = cached_drive;
   if (drive == nullptr) cached_drive = drive = examine_descriptor(descriptor);
-  const bool is_emulated =
-      drive != nullptr && !drive->content.empty() && drive->unplug_count == drive->state->unplug_count;
+  const bool is_emulated = drive != nullptr && drive->media && drive->unplug_count == drive->state->unplug_count;
   return is_emulated ? drive : nullptr;
 }
 

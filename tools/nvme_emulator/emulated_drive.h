@@ -1,13 +1,15 @@
 // Finds the emulated drive behind a descriptor of a loop device.
 #pragma once
 
-#include "tools/nvme_emulator/drive_state.h"
+#include <optional>
+
+#include "tools/nvme_emulator/drive_media.h"
 
 namespace ecvol {
 
 // One attachment of a loop device. It is never destroyed.
 struct EmulatedDrive {
-  MutableBytes content;  // The backing file, so that programs without the emulator see the same bytes.
+  std::optional<DriveMedia> media;
   std::shared_ptr<EmulatedDriveState> state;
   uint64_t unplug_count = 0;  // The value in `state` while this attachment lasts.
 };

@@ -3,7 +3,6 @@
 #include <liburing.h>
 
 #include <algorithm>
-#include <cstring>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -50,19 +49,20 @@ void configure_current_thread(const std::vector<int>& cpus) {
 
 void transfer_bytes(const EmulatedCommand& command) {
   const iovec single_vector{command.buffer, command.length};
-  uint8_t* media = command.drive->content.data() + command.offset;
+  const DriveMedia& media = *command.drive->media;
+  uint64_t offset = command.offset;
   for (const iovec& vector : command.vectors.empty() ? std::span(&single_vector, 1) : std::span(command.vectors)) {
-    auto* const buffer = static_cast<uint8_t*>(vector.iov_base);
-    copy_like_dma(command.is_write ? media : buffer, {command.is_write ? buffer : media, vector.iov_len});
-    media += vector.iov_len;
+    const MutableBytes buffer(static_cast<uint8_t*>(vector.iov_base), vector.iov_len);
+    command.is_write ? media.write_bytes(offset, buffer) : media.read_bytes(offset, buffer);
+    offset += buffer.size();
   }
 }
 
 // Starts to load the first bytes that transfer_bytes() will read.
 void prefetch_source(const EmulatedCommand& command) {
   if (!command.vectors.empty()) return;
-  prefetch_for_copy(command.is_write ? static_cast<const uint8_t*>(command.buffer)
-                                     : command.drive->content.data() + command.offset);
+  command.is_write ? prefetch_for_copy(static_cast<const uint8_t*>(command.buffer))
+                   : command.drive->media->prefetch_bytes(command.offset);
 }
 
 // Puts the command on its drive's timeline, and sets `command.time` to the time of its completion.
@@ -272,13 +272,20 @@ void start_emulated_commands(std::vector<EmulatedCommand>& commands) {
   commands.clear();
 }
 
+void transfer_synchronously(const EmulatedCommand& command) {
+  transfer_bytes(command);
+  finish_copies();
+}
+
 void zero_emulated_range(const EmulatedDrive& drive, uint64_t offset, uint64_t length) {
   configure_current_thread(list_emulator_cpus());
   Throttle& throttle = drive.state->throttle;
   const TimePoint release_time = throttle.add_request(kBlockSize, read_clock());
   while (throttle.get_rate() != 0 && read_clock() < release_time) std::this_thread::sleep_for(kThrottleCheckInterval);
-  for (const uint64_t end = offset + length; offset < end; offset += kBatchSize) {
-    std::memset(drive.content.data() + offset, 0, std::min(kBatchSize, end - offset));
+  // A compact store skips its zeros.
+  const uint64_t step_size = drive.media->is_compact() ? 16 * kMiB : kBatchSize;
+  for (const uint64_t end = offset + length; offset < end; offset += step_size) {
+    drive.media->zero_bytes(offset, std::min(step_size, end - offset));
     std::this_thread::yield();
   }
 }

@@ -25,6 +25,8 @@ struct EmulatedCommand {
 
 // Thread-safe. Takes the commands, and leaves the vector empty. It spends the CPU time that the kernel would.
 void start_emulated_commands(std::vector<EmulatedCommand>& commands);
+// Transfers the bytes on the calling thread, outside the drive's timeline, and posts no completion.
+void transfer_synchronously(const EmulatedCommand& command);
 // Blocks until the range is zero. The calling thread becomes an emulator thread by name and affinity.
 void zero_emulated_range(const EmulatedDrive& drive, uint64_t offset, uint64_t length);
 

@@ -15,7 +15,23 @@ Function* find_next_definition(const char* name) {
 }
 
 bool contains_range(const EmulatedDrive* drive, uint64_t offset, uint64_t length) {
-  return drive != nullptr && offset <= drive->content.size() && length <= drive->content.size() - offset;
+  return drive != nullptr && drive->media->contains_range(offset, length);
+}
+
+void set_vectors(EmulatedCommand& command, std::span<const iovec> vectors) {
+  command.vectors.assign(vectors.begin(), vectors.end());
+  command.length = 0;
+  for (const iovec& vector : vectors) command.length += vector.iov_len;
+}
+
+// Serves a drive helper's transfer if the loop device does not have the content. Returns its length then.
+std::optional<ssize_t> try_transfer(int descriptor, bool is_write, std::span<const iovec> vectors, uint64_t offset) {
+  EmulatedCommand command{.drive = find_emulated_drive(descriptor), .is_write = is_write, .offset = offset};
+  set_vectors(command, vectors);
+  if (!contains_range(command.drive, offset, command.length) || !command.drive->media->is_compact())
+    return std::nullopt;
+  transfer_synchronously(command);
+  return command.length;
 }
 
 // A read or a write of an emulated drive becomes a no-op without a completion. The event loop thus makes the same
@@ -31,11 +47,8 @@ void divert_entry(io_uring_sqe& entry, int ring_descriptor, std::vector<Emulated
                           .buffer = std::bit_cast<void*>(entry.addr),
                           .ring_descriptor = ring_descriptor,
                           .user_data = entry.user_data};
-  if (opcode == IORING_OP_READV || opcode == IORING_OP_WRITEV) {
-    const std::span vectors(static_cast<const iovec*>(command.buffer), std::exchange(command.length, 0));
-    command.vectors.assign(vectors.begin(), vectors.end());
-    for (const iovec& vector : vectors) command.length += vector.iov_len;
-  }
+  if (opcode == IORING_OP_READV || opcode == IORING_OP_WRITEV)
+    set_vectors(command, {static_cast<const iovec*>(command.buffer), entry.len});
   if (!contains_range(command.drive, command.offset, command.length)) return;
   io_uring_prep_nop(&entry);
   entry.flags = IOSQE_CQE_SKIP_SUCCESS;
@@ -55,6 +68,19 @@ extern "C" {
     ecvol::divert_entry(ring->sq.sqes[index & ring->sq.ring_mask], ring->ring_fd, commands);
   if (!commands.empty()) ecvol::start_emulated_commands(commands);
   return next_definition(ring);
+}
+
+[[gnu::visibility("default")]] ssize_t preadv(int descriptor, const iovec* vectors, int count, off_t offset) {
+  static const auto next_definition = ecvol::find_next_definition<decltype(preadv)>("preadv");
+  const auto length = ecvol::try_transfer(descriptor, /*is_write=*/false, std::span(vectors, count), offset);
+  return length ? *length : next_definition(descriptor, vectors, count, offset);
+}
+
+[[gnu::visibility("default")]] ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off_t offset,
+                                                int flags) {
+  static const auto next_definition = ecvol::find_next_definition<decltype(pwritev2)>("pwritev2");
+  const auto length = ecvol::try_transfer(descriptor, /*is_write=*/true, std::span(vectors, count), offset);
+  return length ? *length : next_definition(descriptor, vectors, count, offset, flags);
 }
 
 // On a block device, every mode that the driver uses is the write-zeroes command. A loop device would free the pages.
