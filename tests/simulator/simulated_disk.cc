@@ -470,7 +470,7 @@ void SimulatedDisk::complete_operation(Operation& operation, const Status& statu
   if (request->consumer != nullptr) {
     // A read that fails may have passed on a part.
     stream_blocks(std::span(operation.blocks).first(status.ok() ? operation.block_count : operation.blocks.size() / 2),
-                  *request->consumer);
+                  *request);
   } else if (status.ok() && operation.operation == DiskOperation::kRead) {
     visit_blocks(*request, [&](uint64_t index, uint8_t* data) {
       std::memcpy(data, get_content(operation.blocks[index]), kBlockSize);
@@ -479,14 +479,18 @@ void SimulatedDisk::complete_operation(Operation& operation, const Status& statu
   request->complete(status);
 }
 
-void SimulatedDisk::stream_blocks(std::span<const Block> blocks, ReadConsumer& consumer) {
+void SimulatedDisk::stream_blocks(std::span<const Block> blocks, DiskRequest& request) {
   for (uint64_t first = 0; first < blocks.size();) {
     const uint64_t count = random_.draw_between(1, blocks.size() - first);
-    const AlignedBuffer part(count * kBlockSize);
+    const auto part = std::make_shared<AlignedBuffer>(count * kBlockSize);
     for (uint64_t index = 0; index < count; ++index) {
-      std::memcpy(part.data() + index * kBlockSize, get_content(blocks[first + index]), kBlockSize);
+      std::memcpy(part->data() + index * kBlockSize, get_content(blocks[first + index]), kBlockSize);
     }
-    consumer(first * kBlockSize, part.get_bytes());
+    if (request.leased_parts != nullptr && !random_.draw_one_in(4)) {
+      request.leased_parts->push_back({first * kBlockSize, part->get_bytes(), part});
+    } else {
+      (*request.consumer)(first* kBlockSize, part->get_bytes());
+    }
     first += count;
   }
 }

@@ -152,7 +152,7 @@ class SimulatedDisk {
   WriteFault take_write_fault(const Operation& operation, uint64_t block_index);
   void post_completion(const OperationPointer& operation, Status status);
   void complete_operation(Operation& operation, const Status& status);
-  void stream_blocks(std::span<const Block> blocks, ReadConsumer& consumer);
+  void stream_blocks(std::span<const Block> blocks, DiskRequest& request);
   void close_session(Session& session);
   void break_session(const std::shared_ptr<Session>& session);
   void abort_pending_writes();

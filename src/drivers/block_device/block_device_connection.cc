@@ -110,6 +110,7 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
   bool start_repeated_reads();
   bool try_start_probe(CommandSlot& slot, ByteRange failed_read);
   void stream_finished_commands(Job& job);
+  void deliver_part(DiskRequest& request, CommandSlot& slot);
   void release_slot(Job& job, CommandSlot& slot);
   DiskRequest& remove_job(Job& job);
   void handle_helper_exit() override;
@@ -337,11 +338,15 @@ bool BlockDeviceConnection::try_start_probe(CommandSlot& slot, ByteRange failed_
 void BlockDeviceConnection::stream_finished_commands(Job& job) {
   while (job.first_slot != nullptr && commands_[job.first_slot->command.slot_index].is_finished) {
     CommandSlot& slot = *std::exchange(job.first_slot, commands_[job.first_slot->command.slot_index].next_slot);
-    if (job.status.ok()) {
-      (*job.request->consumer)(slot.command.offset - job.request->offset, {slot.buffer, slot.command.length});
-    }
+    if (job.status.ok()) deliver_part(*job.request, slot);
     release_slot(job, slot);
   }
+}
+
+void BlockDeviceConnection::deliver_part(DiskRequest& request, CommandSlot& slot) {
+  LeasedPart part{.offset = slot.command.offset - request.offset, .bytes = {slot.buffer, slot.command.length}};
+  if (request.leased_parts != nullptr) part.owner = queue_->try_lease_buffer(slot);
+  part.owner ? request.leased_parts->push_back(std::move(part)) : (*request.consumer)(part.offset, part.bytes);
 }
 
 void BlockDeviceConnection::release_slot(Job& job, CommandSlot& slot) {
@@ -375,10 +380,11 @@ void BlockDeviceConnection::post_completion(DiskRequest& request, Status status)
 Result<std::unique_ptr<DiskConnection>> create_block_device_connection(std::shared_ptr<Drive> drive,
                                                                        std::shared_ptr<OpenDevice> device,
                                                                        uint64_t generation,
+                                                                       std::shared_ptr<BufferPool> buffer_pool,
                                                                        const DiskConnectOptions& options) {
   auto connection = std::make_unique<BlockDeviceConnection>(*device, options);
   Result<DeviceQueue::Pointer> queue =
-      DeviceQueue::create(std::move(drive), std::move(device), generation, *connection);
+      DeviceQueue::create(std::move(drive), std::move(device), generation, std::move(buffer_pool), *connection);
   if (!queue.ok()) return queue.status();
   connection->set_queue(*std::move(queue));
   return connection;

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "drivers/block_device/buffer_pool.h"
 #include "drivers/block_device/drive.h"
 #include "engine/disk/disk.h"
 
@@ -12,6 +13,7 @@ namespace ecvol {
 Result<std::unique_ptr<DiskConnection>> create_block_device_connection(std::shared_ptr<Drive> drive,
                                                                        std::shared_ptr<OpenDevice> device,
                                                                        uint64_t generation,
+                                                                       std::shared_ptr<BufferPool> buffer_pool,
                                                                        const DiskConnectOptions& options);
 
 }  // namespace ecvol

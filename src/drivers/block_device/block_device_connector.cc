@@ -35,7 +35,9 @@ Task<Result<std::unique_ptr<DiskConnection>>> BlockDeviceConnector::open_connect
   if (!device.ok()) co_return device.status();
   const Result<uint64_t> generation = co_await acquire_generation(**device, options, deadline);
   if (!generation.ok()) co_return generation.status();
-  co_return create_block_device_connection(drive, *std::move(device), *generation, options);
+  Result<std::shared_ptr<BufferPool>> buffer_pool = get_buffer_pool();
+  if (!buffer_pool.ok()) co_return buffer_pool.status();
+  co_return create_block_device_connection(drive, *std::move(device), *generation, *std::move(buffer_pool), options);
 }
 
 std::string BlockDeviceConnector::resolve_path(const std::string& address) {
@@ -65,6 +67,15 @@ std::shared_ptr<Drive> BlockDeviceConnector::get_drive(dev_t number) {
   std::shared_ptr<Drive>& drive = drives_[number];
   if (!drive) drive = std::make_shared<Drive>(number, launcher_);
   return drive;
+}
+
+Result<std::shared_ptr<BufferPool>> BlockDeviceConnector::get_buffer_pool() {
+  const std::lock_guard lock(mutex_);
+  std::weak_ptr<BufferPool>& entry = buffer_pools_[&Executor::get_current()];
+  if (std::shared_ptr<BufferPool> pool = entry.lock(); pool && pool->can_add_queue()) return pool;
+  Result<std::shared_ptr<BufferPool>> new_pool = BufferPool::create();
+  if (new_pool.ok()) entry = *new_pool;
+  return new_pool;
 }
 
 }  // namespace ecvol

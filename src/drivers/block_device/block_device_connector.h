@@ -11,6 +11,7 @@
 
 namespace ecvol {
 
+class BufferPool;
 class Drive;
 class HelperLauncher;
 
@@ -28,10 +29,13 @@ class BlockDeviceConnector final : public DiskConnector {
  private:
   Task<Result<std::unique_ptr<DiskConnection>>> open_connection(std::string path, DiskConnectOptions options);
   std::shared_ptr<Drive> get_drive(dev_t number);
+  // Returns a pool of the current event loop that can add a queue.
+  Result<std::shared_ptr<BufferPool>> get_buffer_pool();
 
   const std::shared_ptr<HelperLauncher> launcher_;
   std::mutex mutex_;
   std::map<dev_t, std::shared_ptr<Drive>> drives_;
+  std::map<const Executor*, std::weak_ptr<BufferPool>> buffer_pools_;
 };
 
 }  // namespace ecvol

@@ -2,11 +2,7 @@
 
 #include <liburing.h>
 #include <sanitizer/lsan_interface.h>
-#include <sched.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
-
-#include "drivers/block_device/worker_pool.h"
 
 namespace ecvol {
 namespace {
@@ -14,77 +10,46 @@ namespace {
 struct SlotGroup {
   size_t depth;  // The number of commands at once, unless they stall.
   size_t slot_count;
-  uint64_t buffer_size;
+  std::optional<BufferPool::SizeClass> size_class;  // Of the commands' buffers.
 };
 
 // By SlotKind. Commands beyond the tags of a device, of which a loop device has 128, would all go to the helper. The
-// kernel zeroes one range of a device at a time. A drive has about two connections for each CPU, each with these 1.25
-// MiB of buffers. The further slots are touched only while commands stall, as the reads of some bad sectors do.
-constexpr std::array<SlotGroup, 4> kSlotGroups{
-    {{64, 256, kBlockSize}, {8, 64, DeviceQueue::kMaxTransferSize}, {8, 8, 0}, {1, 1, 0}}};
+// kernel zeroes one range of a device at a time. The further slots are used only while commands stall, as the reads of
+// some bad sectors do.
+constexpr std::array<SlotGroup, 4> kSlotGroups{{{64, BufferPool::kBlockQuota, BufferPool::SizeClass::kBlock},
+                                                {8, BufferPool::kTransferQuota, BufferPool::SizeClass::kTransfer},
+                                                {8, 8, std::nullopt},
+                                                {1, 1, std::nullopt}}};
 constexpr Duration kStallTimeout = 100ms;
-
-static_assert(kSlotGroups[0].slot_count * kBlockSize % DeviceQueue::kMaxTransferSize == 0,
-              "No buffer spans two chunks");
-
-// Short-lived connections, such as probes, must register nothing: while a drive holds a command with a registered
-// buffer, Linux 6.1 releases no buffer that is unregistered later.
-constexpr uint64_t kRegistrationUseCount = 256;
-
-constexpr uint64_t get_memory_size() {
-  uint64_t size = 0;
-  for (const SlotGroup& group : kSlotGroups) size += group.slot_count * group.buffer_size;
-  return size;
-}
-
-// Unmapping used pages holds the process's address space lock for up to milliseconds, and all event loops close their
-// connections to a lost drive at once. So another thread does it, and releases the lock after each part.
-void unmap_in_background(SharedMemory memory) {
-  static WorkerPool& pool = *new WorkerPool(1);
-  pool.post([memory = std::move(memory)] {
-    // The pool's thread has inherited the one CPU of an event loop.
-    cpu_set_t main_thread_cpus;
-    if (sched_getaffinity(getpid(), sizeof(main_thread_cpus), &main_thread_cpus) == 0)
-      sched_setaffinity(0, sizeof(main_thread_cpus), &main_thread_cpus);
-    for (uint64_t offset = 0; offset < get_memory_size(); offset += DeviceQueue::kMaxTransferSize)
-      madvise(memory.data() + offset, DeviceQueue::kMaxTransferSize, MADV_DONTNEED);
-  });
-}
 
 }  // namespace
 
 Result<DeviceQueue::Pointer> DeviceQueue::create(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device,
-                                                 uint64_t generation, Listener& listener) {
-  const Result<FileDescriptor> memory_file = SharedMemory::create_file(get_memory_size());
-  if (!memory_file.ok()) return memory_file.status();
-  Result<SharedMemory> memory = SharedMemory::map_file(*memory_file);
-  if (!memory.ok()) return memory.status();
-  Result<FileDescriptor> socket = drive->add_channel(*memory_file, *device);
+                                                 uint64_t generation, std::shared_ptr<BufferPool> buffer_pool,
+                                                 Listener& listener) {
+  Result<FileDescriptor> socket = drive->add_channel(buffer_pool->get_file(), *device);
   if (!socket.ok()) return socket.status();
   Pointer queue(
-      new DeviceQueue(std::move(drive), std::move(device), generation, *std::move(socket), *std::move(memory)));
+      new DeviceQueue(std::move(drive), std::move(device), generation, *std::move(socket), std::move(buffer_pool)));
   ECVOL_RETURN_IF_ERROR(queue->loop_.watch_descriptor(queue->socket_.get(), *queue));
   queue->listener_ = &listener;
   return queue;
 }
 
 DeviceQueue::DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device, uint64_t generation,
-                         FileDescriptor socket, SharedMemory memory)
+                         FileDescriptor socket, std::shared_ptr<BufferPool> buffer_pool)
     : drive_(std::move(drive)),
       socket_(std::move(socket)),
       device_(std::move(device)),
       generation_(generation),
-      memory_(std::move(memory)),
-      chunks_(get_memory_size() / kMaxTransferSize) {
-  uint64_t buffer_offset = 0;
+      buffer_pool_(std::move(buffer_pool)) {
+  buffer_pool_->add_queue();
   for (size_t kind = 0; kind < kSlotGroups.size(); ++kind) {
     for (size_t count = 0; count < kSlotGroups[kind].slot_count; ++count) {
       CommandSlot& slot = slots_.emplace_back();
-      slot.command = {.slot_index = static_cast<uint32_t>(slots_.size() - 1), .buffer_offset = buffer_offset};
-      slot.buffer = memory_.data() + buffer_offset;
+      slot.command = {.slot_index = static_cast<uint32_t>(slots_.size() - 1)};
       slot.queue_ = this;
       slot.kind_ = static_cast<SlotKind>(kind);
-      buffer_offset += kSlotGroups[kind].buffer_size;
     }
   }
   for (CommandSlot& slot : slots_) pools_[static_cast<size_t>(slot.kind_)].free_slots.push_back(&slot);
@@ -92,10 +57,8 @@ DeviceQueue::DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevic
 
 DeviceQueue::~DeviceQueue() {
   loop_.unwatch_descriptor(socket_.get());
-  for (const Chunk& chunk : chunks_) {
-    if (chunk.buffer_index) loop_.unregister_buffer(*chunk.buffer_index);
-  }
-  unmap_in_background(std::move(memory_));
+  for (CommandSlot& slot : slots_) release_buffer(slot);
+  buffer_pool_->remove_queue();
   if (is_draining_) drive_->remove_draining_connection();
 }
 
@@ -138,11 +101,29 @@ DeviceQueue::CommandSlot* DeviceQueue::acquire_slot(SlotKind kind) {
   SlotPool& pool = pools_[static_cast<size_t>(kind)];
   CommandSlot* const slot = pool.free_slots.back();
   pool.free_slots.pop_back();
+  if (const auto size_class = kSlotGroups[static_cast<size_t>(kind)].size_class) {
+    slot->buffer = buffer_pool_->acquire_buffer(*size_class);
+    slot->command.buffer_offset = buffer_pool_->get_offset(slot->buffer);
+  }
   if (++pool.used_count == pool.max_used_count) pool.full_time = loop_.get_time();
   return slot;
 }
 
+std::shared_ptr<void> DeviceQueue::try_lease_buffer(CommandSlot& slot) {
+  std::shared_ptr<void> owner =
+      slot.kind_ == SlotKind::kTransfer ? buffer_pool_->try_lease_buffer(slot.buffer) : nullptr;
+  if (owner) slot.buffer = nullptr;
+  return owner;
+}
+
+void DeviceQueue::release_buffer(CommandSlot& slot) {
+  const auto size_class = kSlotGroups[static_cast<size_t>(slot.kind_)].size_class;
+  if (size_class && slot.buffer != nullptr)
+    buffer_pool_->release_buffer(std::exchange(slot.buffer, nullptr), *size_class);
+}
+
 void DeviceQueue::release_slot(CommandSlot& slot) {
+  release_buffer(slot);
   SlotPool& pool = pools_[static_cast<size_t>(slot.kind_)];
   --pool.used_count;
   pool.free_slots.push_back(&slot);
@@ -153,7 +134,7 @@ void DeviceQueue::start_command(CommandSlot& slot) {
   if (command.operation != DiskOperation::kRead && command.operation != DiskOperation::kWrite) {
     return send_to_helper(slot);
   }
-  const std::optional<uint16_t> buffer_index = get_buffer_index(slot);
+  const std::optional<uint16_t> buffer_index = buffer_pool_->get_ring_index(slot.buffer);
   io_uring_sqe* const entry = loop_.prepare_operation(slot);
   io_uring_prep_rw(command.operation == DiskOperation::kRead ? IORING_OP_READ : IORING_OP_WRITE, entry,
                    device_->get_descriptor(), slot.buffer, command.length, command.offset);
@@ -163,15 +144,6 @@ void DeviceQueue::start_command(CommandSlot& slot) {
   }
   // With O_DIRECT, RWF_DSYNC becomes the device's FUA bit, or a write and a flush on a device without one.
   entry->rw_flags = RWF_NOWAIT | (command.force_unit_access ? RWF_DSYNC : 0);
-}
-
-std::optional<uint16_t> DeviceQueue::get_buffer_index(const CommandSlot& slot) {
-  const uint64_t chunk_index = slot.command.buffer_offset / kMaxTransferSize;
-  Chunk& chunk = chunks_[chunk_index];
-  if (++chunk.use_count == kRegistrationUseCount) {
-    chunk.buffer_index = loop_.register_buffer({memory_.data() + chunk_index * kMaxTransferSize, kMaxTransferSize});
-  }
-  return chunk.buffer_index;
 }
 
 void DeviceQueue::finish_ring_command(CommandSlot& slot, int result) {

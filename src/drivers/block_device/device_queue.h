@@ -4,30 +4,29 @@
 #include <array>
 #include <deque>
 #include <memory>
-#include <optional>
 #include <vector>
 
+#include "drivers/block_device/buffer_pool.h"
 #include "drivers/block_device/drive.h"
 #include "io/event_loop.h"
 
 namespace ecvol {
 
-// The kernel cannot abort a command that a drive has accepted, and may access its buffer at any later time. The buffers
-// therefore belong to the queue, which outlives its connection until the kernel has returned every command.
+// The kernel cannot abort a command that a drive has accepted, and may access its buffer at any later time. The queue
+// therefore outlives its connection, and keeps its buffers from the pool, until the kernel has returned every command.
 //
 // Reads and writes go to the event loop's io_uring with RWF_NOWAIT, so that no thread of this process waits for the
 // drive. Those that would have to wait, and all other commands, go to the drive's helper.
 class DeviceQueue final : private DescriptorWatcher {
  public:
-  // Few drives have a lower transfer limit, and the kernel cannot split a command without waiting.
-  static constexpr uint64_t kMaxTransferSize = 128 * kKiB;
+  static constexpr uint64_t kMaxTransferSize = BufferPool::kTransferSize;
 
   enum class SlotKind : uint8_t { kOneBlock, kTransfer, kFlush, kZeroing };
 
   class CommandSlot final : public RingOperation {
    public:
     HelperCommand command;
-    uint8_t* buffer = nullptr;
+    uint8_t* buffer = nullptr;  // Set while a slot for a transfer is acquired.
 
    private:
     friend class DeviceQueue;
@@ -51,8 +50,9 @@ class DeviceQueue final : private DescriptorWatcher {
   // Its destruction abandons the outstanding commands, and the listener is not called again.
   using Pointer = std::unique_ptr<DeviceQueue, Closer>;
 
+  // `buffer_pool` must be able to add a queue.
   static Result<Pointer> create(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device, uint64_t generation,
-                                Listener& listener);
+                                std::shared_ptr<BufferPool> buffer_pool, Listener& listener);
 
   const OpenDevice& get_device() const { return *device_; }
   size_t get_slot_count() const { return slots_.size(); }
@@ -65,16 +65,12 @@ class DeviceQueue final : private DescriptorWatcher {
   void start_command(CommandSlot& slot);
   // Like start_command(), but the command is in no batch, so the kernel cannot merge it with the batch's others.
   void send_to_helper(CommandSlot& slot);
+  // Takes the buffer from a slot whose command has finished, and returns its owner. Null if the slot keeps it.
+  std::shared_ptr<void> try_lease_buffer(CommandSlot& slot);
   // The slot's command must have finished.
   void release_slot(CommandSlot& slot);
 
  private:
-  // kMaxTransferSize bytes of the shared memory. It is registered with the ring once it is used often.
-  struct Chunk {
-    uint64_t use_count = 0;
-    std::optional<uint16_t> buffer_index;
-  };
-
   struct SlotPool {
     std::vector<CommandSlot*> free_slots;  // The most recently used one last.
     size_t used_count = 0;
@@ -83,12 +79,12 @@ class DeviceQueue final : private DescriptorWatcher {
   };
 
   DeviceQueue(std::shared_ptr<Drive> drive, std::shared_ptr<OpenDevice> device, uint64_t generation,
-              FileDescriptor socket, SharedMemory memory);
+              FileDescriptor socket, std::shared_ptr<BufferPool> buffer_pool);
   ~DeviceQueue() override;
 
   void close();
   void delete_if_drained();
-  std::optional<uint16_t> get_buffer_index(const CommandSlot& slot);
+  void release_buffer(CommandSlot& slot);
   void finish_ring_command(CommandSlot& slot, int result);
   void end_commands(size_t command_count);
   void send_commands();
@@ -100,9 +96,8 @@ class DeviceQueue final : private DescriptorWatcher {
   const FileDescriptor socket_;
   const std::shared_ptr<OpenDevice> device_;
   const uint64_t generation_;
-  SharedMemory memory_;
+  const std::shared_ptr<BufferPool> buffer_pool_;
   Listener* listener_ = nullptr;  // Null once the queue is closed.
-  std::vector<Chunk> chunks_;
   std::vector<CommandSlot> slots_;
   std::array<SlotPool, 4> pools_;          // By SlotKind.
   std::deque<CommandSlot*> unsent_slots_;  // They wait for space in the socket.

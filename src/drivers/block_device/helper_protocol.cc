@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include "base/huge_mapping.h"
+
 namespace ecvol {
 
 Result<SocketPair> create_socket_pair() {
@@ -21,8 +23,7 @@ Result<FileDescriptor> SharedMemory::create_file(uint64_t size) {
 
 Result<SharedMemory> SharedMemory::map_file(const FileDescriptor& file) {
   const off_t size = lseek(file.get(), 0, SEEK_END);
-  void* const data = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (data != MAP_FAILED) return SharedMemory(static_cast<uint8_t*>(data), size);
+  if (uint8_t* const data = map_file_aligned(file.get(), size)) return SharedMemory(data, size);
   return make_system_error(ErrorCode::kUnavailable, errno, fmt::format("cannot map shared memory of size={}", size));
 }
 

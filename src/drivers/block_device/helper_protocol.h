@@ -2,7 +2,7 @@
 //
 // A thread that is blocked on a hung drive cannot be killed, and keeps its process from exiting and its sockets open.
 // Every system call that may wait for a drive therefore runs in the helper (journal/hung-drives.md). Both sides are the
-// same executable. Each connection has its own socket to the helper, called a channel, and memory that both map.
+// same executable. Each connection has its own socket to the helper, called a channel. Both map its BufferPool.
 #pragma once
 
 #include <array>

@@ -11,6 +11,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/byte_range.h"
@@ -26,6 +27,14 @@ inline constexpr uint64_t kMaxDiskZeroSize = kGiB;
 
 // Gets a read's data in order, in whole blocks. It may change `part`, which is valid only during the call.
 using ReadConsumer = absl::AnyInvocable<void(uint64_t offset_in_request, MutableBytes part)>;
+
+// Whole blocks of a read that stay in a buffer of the connection. `bytes` may be changed, and is valid for as long as
+// `owner` lives, even after the connection is destroyed. It belongs to the connection's executor.
+struct LeasedPart {
+  uint64_t offset = 0;  // In the request.
+  MutableBytes bytes;
+  std::shared_ptr<void> owner{};
+};
 
 // The request, its iovec array and the buffers stay valid until complete() is called.
 struct DiskRequest {
@@ -47,6 +56,8 @@ struct DiskRequest {
   uint64_t length = 0;
   std::span<const iovec> buffers;    // For kRead and kWrite: `length` bytes in at most 1024 buffers.
   ReadConsumer* consumer = nullptr;  // For kRead, instead of buffers, if the connection can stream.
+  // With `consumer`: the connection may append any part here instead of passing it to the consumer.
+  std::vector<LeasedPart>* leased_parts = nullptr;
   // Instead of `offset`, if the connection can scatter: the buffers belong to these ranges in order, and none spans
   // two. Each range executes as a request of its own, and the status is the first error.
   std::span<const ByteRange> ranges;

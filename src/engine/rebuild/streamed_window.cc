@@ -95,14 +95,16 @@ Task<bool> StreamedWindow::decode_rows() {
   TaskGroup checksum_load;
   checksum_load.spawn(load_checksums());
   bool is_streamed = true;
-  for (const uint32_t member : sources_) is_streamed &= channels_.can_stream_reads(member);
+  for (const uint32_t member : sources_)
+    is_streamed &= channels_.can_stream_reads(member) && !channels_.is_local(member);
   const uint64_t used_size = (layout_.parity_count + (is_streamed ? 0 : layout_.data_count)) * get_size();
   if (buffer_.size() < used_size) buffer_ = AlignedBuffer::allocate_huge(used_size);
   if (!is_abandoned_) co_await read_sources(is_streamed);
   co_await checksum_load.join();
-  if (is_abandoned_) co_return false;
-  finish_pieces(is_streamed);
-  co_return std::ranges::count(is_row_wrong_, false) != 0;
+  if (!is_abandoned_ && is_streamed) check_sums();
+  if (!is_abandoned_ && !is_streamed) co_await decode_held_parts();
+  held_parts_ = {};
+  co_return !is_abandoned_ && std::ranges::count(is_row_wrong_, false) != 0;
 }
 
 std::vector<uint64_t> StreamedWindow::list_rows(bool is_wrong) const {
@@ -142,13 +144,14 @@ Task<> StreamedWindow::read_sources(bool is_streamed) {
         if (!is_abandoned_) add_part(member, offset, part);
       };
     } else {
-      io.consumer = [this, member](uint64_t offset, MutableBytes part) {
-        std::ranges::copy(part, get_source_area(member) + offset);
-      };
+      io.accepts_leases = true;
+      io.consumer = [this, member](uint64_t offset, MutableBytes part) { copy_part(member, offset, part); };
     }
     channels_.submit(member, session_ids_[member], std::move(io),
-                     [self = shared_from_this(), member](const Status& status, MemberIo&) {
+                     [self = shared_from_this(), member](const Status& status, MemberIo& finished_io) {
                        self->is_abandoned_ |= !status.ok();
+                       if (!self->is_abandoned_)
+                         std::ranges::move(finished_io.leased_parts, std::back_inserter(self->held_parts_[member]));
                        if (!status.ok()) self->failed_sources_.insert(member);
                        self->pending_sources_.erase(member);
                        if (self->is_abandoned_ || self->pending_sources_.get_count() <= self->layout_.parity_count)
@@ -225,19 +228,53 @@ void StreamedWindow::add_part(uint32_t member, uint64_t offset, MutableBytes par
   }
 }
 
-void StreamedWindow::finish_pieces(bool is_streamed) {
-  for (const uint32_t member : is_streamed ? BitMask{} : sources_)
-    apply_patches(member, 0, {get_source_area(member), get_size()});
+void StreamedWindow::check_sums() {
   for (uint64_t row = rows_.begin; row < rows_.end;) {
-    Piece piece = get_piece(row, rows_.end);
-    if (!is_streamed) {
-      for (const uint32_t member : sources_)
-        piece.buffers[layout_.get_position(row, member)] = get_source_area(member) + (row - rows_.begin) * kBlockSize;
-      array_.context.code.compute_positions(piece.rows.get_count() * kBlockSize, piece.sources, piece.buffers,
-                                            piece.sums, piece.buffers);
-    }
-    for (const uint32_t position : is_streamed ? piece.checked - piece.sources : piece.checked)
+    const Piece piece = get_piece(row, rows_.end);
+    for (const uint32_t position : piece.checked - piece.sources)
       check_blocks(piece.rows, position, piece.buffers[position]);
+    row = piece.rows.end;
+  }
+}
+
+void StreamedWindow::copy_part(uint32_t member, uint64_t offset, Bytes part) {
+  if (is_abandoned_) return;
+  const MutableBytes copy(get_source_area(member) + offset, part.size());
+  std::ranges::copy(part, copy.data());
+  held_parts_[member].push_back({.offset = offset, .bytes = copy});
+}
+
+Task<> StreamedWindow::decode_held_parts() {
+  std::array<const LeasedPart*, kMaxMemberCount> current_parts{};
+  for (const uint32_t member : sources_) {
+    std::ranges::sort(held_parts_[member], {}, &LeasedPart::offset);
+    uint64_t end_offset = 0;
+    for (const LeasedPart& part : held_parts_[member]) {
+      ECVOL_CHECK(part.offset == end_offset, member, part.offset, end_offset);
+      end_offset += part.bytes.size();
+      apply_patches(member, part.offset, part.bytes);
+    }
+    ECVOL_CHECK(end_offset == get_size(), member, end_offset, get_size());
+    current_parts[member] = held_parts_[member].data();
+  }
+  for (uint64_t row = rows_.begin; row < rows_.end;) {
+    // A strip takes about 60 us, and the thread may also serve the destage or tenants.
+    if (row != rows_.begin && row % layout_.strip_block_count == 0) co_await yield_execution();
+    const uint64_t offset = (row - rows_.begin) * kBlockSize;
+    uint64_t end_offset = get_size();
+    for (const uint32_t member : sources_) {
+      const LeasedPart*& part = current_parts[member];
+      if (offset == part->offset + part->bytes.size()) ++part;
+      end_offset = std::min(end_offset, part->offset + part->bytes.size());
+    }
+    Piece piece = get_piece(row, rows_.begin + end_offset / kBlockSize);
+    for (const uint32_t member : sources_) {
+      const LeasedPart& part = *current_parts[member];
+      piece.buffers[layout_.get_position(row, member)] = part.bytes.data() + (offset - part.offset);
+    }
+    array_.context.code.compute_positions(piece.rows.get_count() * kBlockSize, piece.sources, piece.buffers, piece.sums,
+                                          piece.buffers);
+    for (const uint32_t position : piece.checked) check_blocks(piece.rows, position, piece.buffers[position]);
     row = piece.rows.end;
   }
 }

@@ -3,6 +3,9 @@
 // It reads k survivors, and passes over their bytes once, in pieces that stay in the processor's cache. A wrong
 // survivor makes a decoded data block wrong, so the check of that block covers them all (K2). Parity has no checksum,
 // so for a parity block every data block of the row is checked.
+//
+// Bytes from a socket are in the cache when they arrive, and are added to the sums at once. Those of a local drive are
+// in no cache. They stay in the driver's buffers until all sources have answered, and one dot product reads them all.
 #pragma once
 
 #include <vector>
@@ -57,7 +60,9 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   void apply_patches(uint32_t member, uint64_t offset, MutableBytes part) const;
   void add_part(uint32_t member, uint64_t offset, MutableBytes part);
   void check_blocks(RowRange rows, uint32_t position, const uint8_t* blocks);
-  void finish_pieces(bool is_streamed);
+  void check_sums();
+  void copy_part(uint32_t member, uint64_t offset, Bytes part);
+  Task<> decode_held_parts();
   // For a late source that no survivor can replace.
   Duration get_max_wait() const { return 2 * array_.context.timeouts.redundant_read_timeout; }
   uint64_t get_size() const { return rows_.get_count() * kBlockSize; }
@@ -71,13 +76,14 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   const RowRange rows_;
   const std::vector<WindowTarget> targets_;
   const std::shared_ptr<SpareBuffers> spare_buffers_;
-  AlignedBuffer buffer_;                   // p sums, the targets' first, and the sources if they cannot be streamed.
+  AlignedBuffer buffer_;                   // p sums, the targets' first, and the held parts that are not leased.
   uint64_t zeroed_end_row_ = rows_.begin;  // Of the sums.
   BitMask sources_;                        // Members.
   BitMask pending_sources_;
   BitMask failed_sources_;
   uint32_t spare_count_ = 0;  // Survivors that are no sources.
   std::array<SessionId, kMaxMemberCount> session_ids_{};
+  std::array<std::vector<LeasedPart>, kMaxMemberCount> held_parts_;  // By member, unless the sources are streamed.
   std::vector<Patch> patches_;  // Overlay blocks that replace what the disks return, in offset order.
   std::vector<std::optional<RowChecksums>> checksums_;  // Empty until they are loaded.
   std::vector<HashedBlock> early_blocks_;               // Those that arrived before their checksums.

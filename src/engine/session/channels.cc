@@ -204,6 +204,7 @@ void Channels::send_request(Request& request) {
   request.length = request.io.length;
   DiskConnection& connection = *channels_[request.slot].connection;
   request.consumer = request.io.consumer && connection.can_stream_reads() ? &request.io.consumer : nullptr;
+  request.leased_parts = request.io.accepts_leases ? &request.io.leased_parts : nullptr;
   if (request.io.consumer && request.consumer == nullptr) {
     request.consumer_buffer = spare_buffers_.take_buffer(request.length);
     request.io.buffers = {{request.consumer_buffer.data(), request.length}};

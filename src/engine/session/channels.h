@@ -34,6 +34,7 @@ struct MemberIo {
   DiskOperation operation = DiskOperation::kRead;
   bool force_unit_access = false;
   bool counts_media_error = true;  // False if the blocks are known to be damaged.
+  bool accepts_leases = false;     // With `consumer`: any part may arrive in `leased_parts` instead.
   uint64_t offset = 0;
   uint64_t length = 0;
   absl::InlinedVector<iovec, 2> buffers;
@@ -41,6 +42,7 @@ struct MemberIo {
   // Instead of `offset`. One request for many blocks touches far less memory than one for each.
   absl::InlinedVector<ByteRange, 1> ranges;
   ReadConsumer consumer;  // For a read of `length` bytes without buffers. A read that fails may have passed on a part.
+  std::vector<LeasedPart> leased_parts{};
 };
 
 // Belongs to one executor. It keeps one connection for each session, so a flush covers the earlier writes of the same
@@ -71,6 +73,9 @@ class Channels {
 
   bool can_stream_reads(uint32_t slot) const {
     return channels_[slot].connection != nullptr && channels_[slot].connection->can_stream_reads();
+  }
+  bool is_local(uint32_t slot) const {
+    return channels_[slot].connection != nullptr && channels_[slot].connection->is_local();
   }
   // Connected members that have not recently taken longer than `late_latency`.
   BitMask get_responsive_members(TimePoint now, Duration late_latency) const;

@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "drivers/block_device/block_device_connector.h"
+#include "drivers/block_device/buffer_pool.h"
 #include "drivers/block_device/sysfs.h"
 #include "drivers/block_device/zero_sizer.h"
 #include "tools/cluster/loop_disk.h"
@@ -217,6 +218,63 @@ ECVOL_COROUTINE_TEST_P(BlockDeviceTest, HungDriveDelaysNoRequestOfAnotherDrive) 
   EXPECT_EQ(test.disk->set_hung(false), Status());
   for (TestRequest& request : held_requests) EXPECT_EQ(co_await request.wait_for_code(), kOk);
   for (TestRequest& request : requests) co_await request.wait_for_code();
+}
+
+// The connections of a thread share their buffers, and the closed one's late writes still read theirs.
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, AnotherDriveReusesNoBufferOfAHungWrite) {
+  const Connection hung_connection = co_await test.connect_disk(kReserve);
+  const std::unique_ptr<LoopDisk> other_disk = test.create_disk("other");
+  const std::string hung_path = std::exchange(test.path, test.directory.get_path("other"));
+  const Connection other_connection = co_await test.connect_disk(kReserve);
+  for (int count = 0; count < 300; ++count) EXPECT_EQ(co_await write_value(*other_connection, 0, kBlockSize, 2), kOk);
+  EXPECT_EQ(test.disk->set_hung(true), Status());
+  TestRequest block_write(kWrite, 0, kBlockSize, 1);
+  TestRequest large_write(kWrite, kMiB, 512 * kKiB, 1);
+  hung_connection->submit(block_write);
+  hung_connection->submit(large_write);
+  EXPECT_EQ(co_await large_write.wait_for_code(kHoldDuration), kDeadlineExceeded);
+  hung_connection->close();
+  EXPECT_EQ(co_await large_write.wait_for_code(), kUnavailable);
+
+  EXPECT_EQ(co_await write_value(*other_connection, 0, kBlockSize, 2), kOk);
+  EXPECT_EQ(co_await write_value(*other_connection, kMiB, 4 * kMiB, 2), kOk);
+  EXPECT_EQ(test.disk->set_hung(false), Status());
+  test.path = hung_path;
+  const Connection new_connection = co_await test.connect_disk(kReserve, 2);
+  // A command that the helper had not started is dropped.
+  for (const auto& [offset, length] : {std::pair{uint64_t{0}, kBlockSize}, {kMiB, BufferPool::kTransferSize}})
+    EXPECT_THAT(co_await read_value(*new_connection, offset, length), testing::AnyOf(0, 1));
+}
+
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, LeasedPartsOutliveTheirConnectionAndTheRestIsStreamed) {
+  constexpr uint64_t kReadSize = kMaxDiskTransferSize;
+  constexpr uint64_t kReadCount = BufferPool::kLeaseQuota * BufferPool::kTransferSize / kReadSize + 1;
+  Connection connection = co_await test.connect_disk(kReserve);
+  EXPECT_EQ(co_await write_value(*connection, 0, kReadSize, 3), kOk);
+  std::vector<LeasedPart> parts;
+  uint64_t streamed_size = 0;
+  ReadConsumer consumer = [&](uint64_t, MutableBytes part) { streamed_size += std::ranges::count(part, 3); };
+  for (uint64_t count = 0; count < kReadCount; ++count) {
+    TestRequest read(kRead, 0, kReadSize);
+    read.buffers = {};
+    read.consumer = &consumer;
+    read.leased_parts = &parts;
+    EXPECT_EQ(co_await read.execute_on(*connection), kOk);
+  }
+  EXPECT_EQ(parts.size(), BufferPool::kLeaseQuota);
+  EXPECT_EQ(streamed_size, kReadSize);
+  EXPECT_EQ(co_await write_value(*connection, 0, kReadSize, 4), kOk);
+  connection.reset();
+  const std::vector<uint8_t> expected_bytes(BufferPool::kTransferSize, 3);
+  for (const LeasedPart& part : parts) EXPECT_TRUE(std::ranges::equal(part.bytes, expected_bytes));
+}
+
+ECVOL_COROUTINE_TEST_P(BlockDeviceTest, ConnectionsBeyondTheCapacityOfAPoolGetAnother) {
+  std::vector<Connection> connections;
+  connections.push_back(co_await test.connect_disk(kReserve));
+  while (connections.size() <= BufferPool::kMaxQueueCount) connections.push_back(co_await test.connect_disk(kJoin));
+  EXPECT_EQ(co_await write_value(*connections.back(), 0, kMiB, 5), kOk);
+  EXPECT_EQ(co_await read_value(*connections.front(), 0, kMiB), 5);
 }
 
 // Each read of a sector that times out holds a slot for 30 s.
