@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "engine/controller/controller.h"
+#include "io/cpu_topology.h"
 #include "io/event_loop.h"
 
 namespace ecvol {
@@ -13,8 +15,8 @@ struct ResourceOptions {
   uint32_t foreground_thread_count = 1;
   uint32_t destage_thread_count = 1;
   uint32_t rebuild_thread_count = 1;
-  // Gives each thread one CPU, in the order of the roles above, and makes the rebuild threads cooperative. It needs as
-  // many CPUs as threads (journal/cpu-placement.md).
+  // Gives each thread one CPU, and makes the rebuild threads cooperative. It needs as many CPUs as threads
+  // (journal/cpu-placement.md).
   bool pins_threads = false;
   Duration foreground_poll_duration{};
   Duration background_poll_duration{};
@@ -25,13 +27,26 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes);
 // From the affinity mask and the free memory.
 ResourceOptions choose_resources_for_machine();
 
+// One CPU for each thread of a role.
+struct ThreadPlacement {
+  std::vector<int> foreground_cpus;
+  std::vector<int> destage_cpus;
+  std::vector<int> rebuild_cpus;
+  std::vector<int> shared_cpus;  // For all other threads: the remaining CPUs, or else those of the destage.
+};
+
+// Uses as few hardware threads of each core as possible. A decoder slows the other threads of its core down, so the
+// rebuild gets the last cores, and each foreground thread gets a core before the destage gets their other hardware
+// threads. Returns nothing if there are more threads than CPUs.
+std::optional<ThreadPlacement> place_threads(const ResourceOptions& options, const std::vector<CoreCpus>& cores);
+
 // The body of a thread. It faults in `initial_bytes` of block memory, and then grows `reserve` slowly.
 void maintain_block_pool(const std::stop_token& stop_token, uint64_t initial_bytes, PoolReserve& reserve);
 
 class DaemonThreads {
  public:
   ~DaemonThreads() { stop_threads(); }
-  // With pinned threads it also restricts the calling thread to the CPUs of the destage.
+  // With pinned threads it also restricts the calling thread to the shared CPUs.
   Status start_threads(const ResourceOptions& options);
   void stop_threads();
 
