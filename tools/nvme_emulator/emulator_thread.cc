@@ -21,6 +21,8 @@ constexpr uint64_t kBatchSize = 64 * kKiB;
 constexpr size_t kMaxUrgentSubmissionLength = 16;
 // The CPU time of the block layer, the NVMe driver and the interrupt, which an emulated command bypasses.
 constexpr Duration kCommandCpuTime = 2us;
+// The kernel passes the commands of a long submission to the drives in groups of BLK_MAX_REQUEST_COUNT.
+constexpr size_t kPlugCommandCount = 32;
 constexpr Duration kMaxLateness = 100us;
 constexpr Duration kPollDuration = 20ms;
 constexpr Duration kSleepDuration = 50us;
@@ -249,16 +251,14 @@ std::vector<EmulatorThread*> start_threads(SharedCommandQueue& large_commands) {
   return threads;
 }
 
-}  // namespace
-
-void start_emulated_commands(std::vector<EmulatedCommand>& commands) {
+void dispatch_commands(std::span<EmulatedCommand> commands, bool is_urgent) {
   static SharedCommandQueue& large_commands = *new SharedCommandQueue;
   static const std::vector<EmulatorThread*> threads = start_threads(large_commands);
   const TimePoint arrival_time = read_clock() + std::ssize(commands) * kCommandCpuTime;
   while (read_clock() < arrival_time) continue;
   for (EmulatedCommand& command : commands) {
     command.time = arrival_time;
-    command.is_urgent = commands.size() <= kMaxUrgentSubmissionLength;
+    command.is_urgent = is_urgent;
   }
   const auto shared_commands = std::ranges::partition(commands, [](const EmulatedCommand& command) {
     return command.length < kBatchSize || command.drive->state->throttle.get_rate() != 0;
@@ -269,6 +269,15 @@ void start_emulated_commands(std::vector<EmulatedCommand>& commands) {
   }
   std::ranges::for_each(shared_commands, occupy_drive);
   if (!shared_commands.empty()) large_commands.add_commands(shared_commands);
+}
+
+}  // namespace
+
+void start_emulated_commands(std::vector<EmulatedCommand>& commands) {
+  for (size_t index = 0; index < commands.size(); index += kPlugCommandCount) {
+    dispatch_commands(std::span(commands).subspan(index, std::min(kPlugCommandCount, commands.size() - index)),
+                      commands.size() <= kMaxUrgentSubmissionLength);
+  }
   commands.clear();
 }
 
