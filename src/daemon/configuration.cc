@@ -205,11 +205,15 @@ Result<Configuration> load_configuration(const ConfigurationSource& source) {
       has_client_credentials(configuration.nbd.tls)) {
     configuration.access.anonymous = AnonymousAccess::kNone;
   }
-  // On local drives, that polling takes 3 us for each request and lowers no latency (journal/local-drives.md).
   const auto is_local = [](const std::string& address) { return address.starts_with('/'); };
-  if (std::ranges::count(assignments, kBackgroundPollKey, &Assignment::key) == 0 && !configuration.disks.empty() &&
-      std::ranges::all_of(configuration.disks, is_local)) {
-    configuration.resources.background_poll_duration = {};
+  if (!configuration.disks.empty() && std::ranges::all_of(configuration.disks, is_local)) {
+    // That polling takes 3 us for each request and lowers no latency (journal/local-drives.md).
+    if (std::ranges::count(assignments, kBackgroundPollKey, &Assignment::key) == 0)
+      configuration.resources.background_poll_duration = {};
+    const auto sets_thread_count = [](const Assignment& assignment) {
+      return assignment.key.ends_with("_thread_count");
+    };
+    if (std::ranges::none_of(assignments, sets_thread_count)) divide_threads_for_local_drives(configuration.resources);
   }
   ECVOL_RETURN_IF_ERROR(validate_configuration(configuration));
   return configuration;

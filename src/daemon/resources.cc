@@ -6,15 +6,22 @@
 
 namespace ecvol {
 
+namespace {
+
+// With few CPUs, a polling or pinned thread delays the thread that it waits for.
+constexpr size_t kMinPinnedCpuCount = 8;
+
+// Thread counts are stated for a reference CPU count, and scale in proportion up to twice that.
+uint32_t scale_thread_count(size_t reference_count, size_t reference_cpu_count, size_t cpu_count) {
+  const size_t product = reference_count * std::min(cpu_count, 2 * reference_cpu_count);
+  return static_cast<uint32_t>(std::max<size_t>(1, (product + reference_cpu_count / 2) / reference_cpu_count));
+}
+
+}  // namespace
+
 ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
-  // Thread counts are stated for the reference CPU count, and scale in proportion up to twice that.
-  constexpr size_t kReferenceCpuCount = 26;
-  const auto scale_count = [&](size_t reference_count) {
-    const size_t product = reference_count * std::min(cpu_count, 2 * kReferenceCpuCount);
-    return static_cast<uint32_t>(std::max<size_t>(1, (product + kReferenceCpuCount / 2) / kReferenceCpuCount));
-  };
-  // With few CPUs, a polling or pinned thread delays the thread that it waits for.
-  const bool has_many_cpus = cpu_count >= 8;
+  const auto scale_count = [&](size_t reference_count) { return scale_thread_count(reference_count, 26, cpu_count); };
+  const bool has_many_cpus = cpu_count >= kMinPinnedCpuCount;
   return {
       .foreground_thread_count = scale_count(8),
       .destage_thread_count = scale_count(6),
@@ -26,44 +33,42 @@ ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes) {
   };
 }
 
+void divide_threads_for_local_drives(ResourceOptions& options) {
+  const size_t cpu_count = options.get_thread_count();
+  if (cpu_count < kMinPinnedCpuCount) return;
+  const auto scale_count = [&](size_t reference_count) { return scale_thread_count(reference_count, 18, cpu_count); };
+  options.foreground_thread_count = scale_count(8);
+  options.destage_thread_count = scale_count(5);
+  options.rebuild_thread_count = scale_count(18) - scale_count(8) - scale_count(5);
+}
+
 ResourceOptions choose_resources_for_machine() {
   return choose_resources(get_allowed_cpus().size(), sysconf(_SC_AVPHYS_PAGES) * sysconf(_SC_PAGESIZE));
 }
 
 std::optional<ThreadPlacement> place_threads(const ResourceOptions& options, const std::vector<CoreCpus>& cores) {
-  struct HardwareThread {
-    int cpu;
-    size_t core_index;
-    size_t index_in_core;
-  };
-  const size_t tenant_thread_count = options.foreground_thread_count + options.destage_thread_count;
-  const size_t thread_count = tenant_thread_count + options.rebuild_thread_count;
-  std::vector<HardwareThread> threads;
-  for (size_t core_index = 0; core_index < cores.size(); ++core_index) {
-    for (size_t index = 0; index < cores[core_index].size(); ++index)
-      threads.push_back({cores[core_index][index], core_index, index});
+  const size_t thread_count = options.get_thread_count();
+  std::vector<size_t> used_counts(cores.size());
+  for (size_t total_count = 0; total_count < thread_count;) {
+    const size_t previous_count = total_count;
+    for (size_t index = 0; index < cores.size() && total_count < thread_count; ++index) {
+      if (used_counts[index] == cores[index].size()) continue;
+      ++used_counts[index];
+      ++total_count;
+    }
+    if (total_count == previous_count) return std::nullopt;
   }
-  if (threads.size() < thread_count) return std::nullopt;
-  // Selects the hardware threads, and then divides them between the tenants and the rebuild by core.
-  std::ranges::sort(threads, {},
-                    [](const HardwareThread& thread) { return std::pair(thread.index_in_core, thread.core_index); });
-  const std::span used_threads = std::span(threads).first(thread_count);
-  std::ranges::sort(used_threads, {},
-                    [](const HardwareThread& thread) { return std::pair(thread.core_index, thread.index_in_core); });
-  const size_t first_rebuild_core = threads[std::min(tenant_thread_count, thread_count - 1)].core_index;
-  std::ranges::sort(used_threads.first(tenant_thread_count), {}, [&](const HardwareThread& thread) {
-    return std::tuple(thread.core_index == first_rebuild_core, thread.index_in_core, thread.core_index);
-  });
-
   ThreadPlacement placement;
-  auto next_thread = threads.begin();
-  const auto take_cpus = [&](size_t count, std::vector<int>& cpus) {
-    while (cpus.size() < count) cpus.push_back(next_thread++->cpu);
-  };
-  take_cpus(options.foreground_thread_count, placement.foreground_cpus);
-  take_cpus(options.destage_thread_count, placement.destage_cpus);
-  take_cpus(options.rebuild_thread_count, placement.rebuild_cpus);
-  take_cpus(threads.size() - thread_count, placement.shared_cpus);
+  for (size_t core_index = 0; core_index < cores.size(); ++core_index) {
+    for (size_t index = 0; index < cores[core_index].size(); ++index) {
+      std::vector<int>& cpus = index >= used_counts[core_index] ? placement.shared_cpus
+                               : placement.foreground_cpus.size() < options.foreground_thread_count
+                                   ? placement.foreground_cpus
+                               : placement.destage_cpus.size() < options.destage_thread_count ? placement.destage_cpus
+                                                                                              : placement.rebuild_cpus;
+      cpus.push_back(cores[core_index][index]);
+    }
+  }
   // A preemption of the destage delays no tenant.
   if (placement.shared_cpus.empty()) placement.shared_cpus = placement.destage_cpus;
   return placement;

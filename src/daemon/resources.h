@@ -12,6 +12,8 @@
 namespace ecvol {
 
 struct ResourceOptions {
+  uint32_t get_thread_count() const { return foreground_thread_count + destage_thread_count + rebuild_thread_count; }
+
   uint32_t foreground_thread_count = 1;
   uint32_t destage_thread_count = 1;
   uint32_t rebuild_thread_count = 1;
@@ -24,6 +26,9 @@ struct ResourceOptions {
 };
 
 ResourceOptions choose_resources(size_t cpu_count, uint64_t free_memory_bytes);
+// Moves threads of the result of choose_resources() from the rebuild, which has no TCP to run for local drives, to the
+// tenants (journal/rebuild-data-path.md).
+void divide_threads_for_local_drives(ResourceOptions& options);
 // From the affinity mask and the free memory.
 ResourceOptions choose_resources_for_machine();
 
@@ -35,9 +40,8 @@ struct ThreadPlacement {
   std::vector<int> shared_cpus;  // For all other threads: the remaining CPUs, or else those of the destage.
 };
 
-// Uses as few hardware threads of each core as possible. A decoder slows the other threads of its core down, so the
-// rebuild gets the last cores, and each foreground thread gets a core before the destage gets their other hardware
-// threads. Returns nothing if there are more threads than CPUs.
+// Uses as few hardware threads of each core as possible, and gives each role consecutive cores, because a decoder slows
+// the other threads of its core down. Returns nothing if there are more threads than CPUs.
 std::optional<ThreadPlacement> place_threads(const ResourceOptions& options, const std::vector<CoreCpus>& cores);
 
 // The body of a thread. It faults in `initial_bytes` of block memory, and then grows `reserve` slowly.

@@ -117,6 +117,40 @@ TEST(ResourcesTest, DefaultThreadsFitTheCpusThatTheyArePinnedTo) {
   }
 }
 
+TEST(ResourcesTest, LocalDrivesMoveThreadsToTheTenantsUnlessACountIsSet) {
+  const auto get_counts = [](size_t cpu_count, std::vector<std::string> overrides) {
+    const ResourceOptions options = load_configuration({.overrides = std::move(overrides),
+                                                        .disks = {"/dev/a"},
+                                                        .default_resources = choose_resources(cpu_count, kGiB)})
+                                        ->resources;
+    return std::array{options.foreground_thread_count, options.destage_thread_count, options.rebuild_thread_count};
+  };
+  EXPECT_THAT(get_counts(18, {}), testing::ElementsAre(8, 5, 5));
+  EXPECT_THAT(get_counts(26, {"resources.rebuild_thread_count=11"}), testing::ElementsAre(8, 6, 11));
+  for (size_t cpu_count = 1; cpu_count <= 128; ++cpu_count) {
+    const auto counts = get_counts(cpu_count, {});
+    EXPECT_GE(std::ranges::min(counts), 1U) << cpu_count;
+    EXPECT_LE(counts[0] + counts[1] + counts[2], std::max<size_t>(cpu_count + 1, 3)) << cpu_count;
+    EXPECT_TRUE(cpu_count < 8 || counts[0] + counts[1] + counts[2] <= cpu_count) << cpu_count;
+  }
+}
+
+TEST(ResourcesTest, RolesGetWholeCoresAndShareThemOnlyIfNeeded) {
+  using testing::ElementsAre;
+  const std::vector<CoreCpus> cores{{0, 4}, {1, 5}, {2, 6}, {3, 7}};
+  const ThreadPlacement full = place_threads({4, 2, 2}, cores).value();
+  EXPECT_THAT(full.foreground_cpus, ElementsAre(0, 4, 1, 5));
+  EXPECT_THAT(full.destage_cpus, ElementsAre(2, 6));
+  EXPECT_THAT(full.rebuild_cpus, ElementsAre(3, 7));
+  EXPECT_EQ(full.shared_cpus, full.destage_cpus);
+  const ThreadPlacement sparse = place_threads({2, 1, 1}, cores).value();
+  EXPECT_THAT(sparse.foreground_cpus, ElementsAre(0, 1));
+  EXPECT_THAT(sparse.destage_cpus, ElementsAre(2));
+  EXPECT_THAT(sparse.rebuild_cpus, ElementsAre(3));
+  EXPECT_THAT(sparse.shared_cpus, ElementsAre(4, 5, 6, 7));
+  EXPECT_FALSE(place_threads({4, 2, 3}, cores).has_value());
+}
+
 TEST(ResourcesTest, PinsThreadsOnlyIfEachGetsACpu) {
   const std::vector<int> cpus = get_allowed_cpus();
   for (const uint32_t rebuild_thread_count : {size_t{1}, cpus.size()}) {
@@ -125,8 +159,10 @@ TEST(ResourcesTest, PinsThreadsOnlyIfEachGetsACpu) {
       DaemonThreads threads;
       ASSERT_TRUE(threads.start_threads({.rebuild_thread_count = rebuild_thread_count, .pins_threads = true}).ok());
       Executor& executor = *threads.get_executors().rebuild.front();
+      const std::optional<ThreadPlacement> placement = place_threads({1, 1, rebuild_thread_count}, group_by_core(cpus));
+      ASSERT_EQ(placement.has_value(), 2 + rebuild_thread_count <= cpus.size());
       EXPECT_EQ(start_with_future(executor, call_on(executor, get_allowed_cpus)).get(),
-                2 + rebuild_thread_count <= cpus.size() ? std::vector{cpus[2]} : cpus);
+                placement ? placement->rebuild_cpus : cpus);
     }).join();
   }
 }
