@@ -58,7 +58,7 @@ One timer profile of 836748d has 16,291 samples of the controller, during a rebu
 |---|---|---|
 | Mirrors | The two lookups of mirrored members | 0.02% |
 | | All of `Validity`, most of which 4.0.0 has too | 0.3% |
-| Poison | `Lane::read_blocks`, which compares each answered block, with all its other work | 0.2% |
+| Poison | `decode_marker_block`, which every read and destaged block passes | 0.01% |
 | Replicated log | `ChecksumLog`. Its replicas also add 0.5% to the bytes written (computed). | 0.01% |
 
 The set had no connected mirror and no bad block, so this is the cost of having the rules, and not of using them.
