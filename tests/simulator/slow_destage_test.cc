@@ -132,6 +132,24 @@ TEST_F(SlowJournalTest, OutageBetweenTwoExpiryChecksEndsOverdueWrites) {
   set_.set_delay_function(nullptr);
 }
 
+// The resumed controller loses its sessions before it reads the new term.
+TEST_F(SlowJournalTest, TakeoverDuringAPauseAbortsOverdueWritesAndFailsNone) {
+  set_.run_for(io_timeout_);
+  Node& old_node = set_.get_node();
+  set_.get_cluster().set_controller_paused(old_node, true);
+  set_.set_delay_function(nullptr);
+  set_.start_controller();
+  set_.wait_for_state(SetState::kHealthy);
+  for (SimulatedDisk& disk : set_.get_cluster().get_disks()) disk.reset_connections();
+  set_.set_delay_function([](const OperationInfo&) { return Duration(5ms); });
+  set_.get_cluster().set_controller_paused(old_node, false);
+  ASSERT_TRUE(wait_for_writes());
+  EXPECT_GT(std::ranges::count_if(results_, [](const auto& result) { return absl::IsAborted(**result); }), 0);
+  for (const WriteResult& result : results_) ASSERT_TRUE((*result)->ok() || absl::IsAborted(**result)) << **result;
+  set_.set_delay_function(nullptr);
+  set_.verify_set();
+}
+
 TEST_F(SlowJournalTest, OutageEndsOverdueWritesAsSoonAsItIsNoticed) {
   expect_outage_to_end_overdue_writes({0, 1, 2});
   for (const uint32_t index : {0, 1, 2}) set_.get_disk(index).power_on();

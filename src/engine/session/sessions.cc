@@ -39,12 +39,10 @@ Duration Sessions::get_pause_before_outage(TimePoint deadline, TimePoint now) co
   // The heartbeats end when the scope stops.
   if (context_.scope.is_stopped()) return {};
   const TimePoint start_time = deadline - context_.options.io_timeout;
-  const TimePoint outage_start_time = std::min(outage_start_time_.load(), now);
   // A pause must not turn the reconnection of one disk into an outage that fails requests.
-  const bool is_outage_short =
-      pause_detector.get_running_duration(outage_start_time, now) < context_.options.absence_timeout;
-  return pause_detector.get_paused_duration(start_time, now) -
-         pause_detector.get_paused_duration(is_outage_short ? now : std::max(start_time, outage_start_time), now);
+  const TimePoint end_time =
+      is_outage_short(now) ? now : std::clamp(outage_start_time_.load(), std::min(start_time, now), now);
+  return pause_detector.get_paused_duration(start_time, now) - pause_detector.get_paused_duration(end_time, now);
 }
 
 void Sessions::record_switch(uint32_t member) {

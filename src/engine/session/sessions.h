@@ -92,6 +92,7 @@ class Sessions {
     is_blocked |= was_blocked;
     if (!is_blocked || now < get_expiry_time(deadline) || is_waiting_for_switch(now)) return false;
     if (now < get_expiry_time(deadline) + get_pause_before_outage(deadline, now)) return false;
+    if ((was_blocked || has_excess_loss()) && now < get_reconnect_deadline(now) && is_outage_short(now)) return false;
     change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
     return true;
   }
@@ -190,6 +191,11 @@ class Sessions {
   // Until this time, the controller may not have connected to the disks that returned during its last pause.
   TimePoint get_reconnect_deadline(TimePoint now) const {
     return pause_detector.get_last_pause_end(now) + context_.options.absence_timeout;
+  }
+  // Whether the controller has run for less than `absence_timeout` in the present outage, or has reported none.
+  bool is_outage_short(TimePoint now) const {
+    return pause_detector.get_running_duration(std::min(outage_start_time_.load(), now), now) <
+           context_.options.absence_timeout;
   }
   // The time in which the controller was paused during a request, and did not yet know of an outage that outlasts
   // `absence_timeout`.
