@@ -81,7 +81,8 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
                                     private DescriptorWatcher,
                                     private BatchHandler {
  public:
-  Connection(FileDescriptor socket, bool is_background) : BatchHandler(is_background, /*sends_requests=*/true), channel_(std::move(socket)) {}
+  Connection(FileDescriptor socket, bool is_background)
+      : BatchHandler(is_background, /*sends_requests=*/true), channel_(std::move(socket)) {}
 
   Task<Status> negotiate(NbdClientOptions options) {
     ECVOL_CO_RETURN_IF_ERROR(channel_.attach());
