@@ -117,12 +117,21 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
   }
   if (report->unverified_row_count != 0)
     text += fmt::format("\nNo checksums exist for {}.", format_count(report->unverified_row_count, "row"));
+  if (!report->orphaned_clones.empty()) {
+    text += fmt::format("\nThe catalog lacks the template of {}. Start ecvold and run `ecvol health`.",
+                        absl::StrJoin(report->orphaned_clones, ", "));
+    context.exit_code = kExitError;
+  } else if (report->clone_count != 0) {
+    text += fmt::format("\nFound the template of {}.", format_count(report->clone_count, "clone"));
+  }
   context.print_result({{"checked_row_count", report->checked_row_count},
                         {"mismatched_row_count", report->mismatched_row_count},
                         {"first_mismatched_rows", report->first_mismatched_rows},
                         {"corrupt_block_counts", report->corrupt_block_counts},
                         {"unverified_row_count", report->unverified_row_count},
-                        {"bad_block_count", report->bad_block_count}},
+                        {"bad_block_count", report->bad_block_count},
+                        {"clone_count", report->clone_count},
+                        {"orphaned_clones", report->orphaned_clones}},
                        text);
   return {};
 }

@@ -146,6 +146,10 @@ void append_resources(std::string& text, const SetStatus& status) {
       fmt::format("{}, {} free{}, {}", format_size(status.capacity_bytes), format_size(status.free_bytes),
                   status.freeing_bytes > 0 ? fmt::format(", {} being freed", format_size(status.freeing_bytes)) : "",
                   format_count(status.volume_count, "volume")));
+  if (status.template_count != 0) {
+    append_field(text, "clones",
+                 fmt::format("{} of {}", status.clone_count, format_count(status.template_count, "template")));
+  }
   append_field(text, "backlog", format_size(status.destage_backlog_bytes) + " to destage");
   append_field(text, "checksums", format_checksum_status(status));
   append_field(text, "scrub", format_scrub_status(status.scrub));

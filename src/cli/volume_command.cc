@@ -37,17 +37,19 @@ Result<uint64_t> parse_volume_size(std::string_view text) {
 }
 
 std::string format_volume_list(const Json& response) {
-  TableRows rows = {
-      {"NAME", "SIZE", "ALLOCATED", "CONNECTIONS", "MODE", "MAX IOPS", "MAX BANDWIDTH", "PROTECTED", "HOST"}};
+  TableRows rows = {{"NAME", "SIZE", "ALLOCATED", "CONNECTIONS", "MODE", "MAX IOPS", "MAX BANDWIDTH", "PROTECTED",
+                     "HOST", "TEMPLATE"}};
   for (const Json& volume : response) {
     const uint64_t max_iops = volume.at("max_iops");
     const uint64_t max_rate = volume.at("max_bytes_per_second");
     const char* const write_mode = volume.at("is_single_writer") ? "single-writer" : "shared";
+    const char* const access_mode = volume.at("is_read_only") ? "read-only" : write_mode;
     const auto hosts = volume.at("hosts").get<std::vector<std::string>>();
     rows.push_back({volume.at("name"), format_size(volume.at("size_bytes")), format_size(volume.at("allocated_bytes")),
-                    volume.at("open_count").dump(), volume.at("is_read_only") ? "read-only" : write_mode,
+                    volume.at("open_count").dump(), volume.at("is_template") ? "template" : access_mode,
                     max_iops == 0 ? "-" : std::to_string(max_iops), max_rate == 0 ? "-" : format_rate(max_rate),
-                    volume.at("is_protected") ? "yes" : "no", hosts.empty() ? "-" : absl::StrJoin(hosts, ",")});
+                    volume.at("is_protected") ? "yes" : "no", hosts.empty() ? "-" : absl::StrJoin(hosts, ","),
+                    volume.at("template").is_null() ? Json("-") : volume.at("template")});
   }
   return format_table(rows);
 }
@@ -65,6 +67,9 @@ std::string format_volume(const Json& volume) {
                                             max_rate == 0 ? "unlimited bandwidth" : format_rate(max_rate))},
                     {"uri:", volume.at("uri")},
                     {"agent uri:", volume.at("agent_uri")}};
+  if (volume.at("is_template"))
+    rows.push_back({"template:", "frozen, with " + format_count(volume.at("clone_count"), "clone")});
+  if (!volume.at("template").is_null()) rows.push_back({"clone of:", volume.at("template")});
   for (const Json& identity : volume.at("identities")) {
     rows.push_back(
         {"identity:", identity.at("name").get<std::string>() + (identity.at("is_read_only") ? " (read-only)" : "")});
@@ -123,6 +128,57 @@ void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& argumen
                                   "TLS identities that may write, separated by commas");
   add_request_option<std::string>(command, "--read-only-identities", arguments, "read_only_identities",
                                   "TLS identities that may read, separated by commas");
+}
+
+Status run_volume_flatten(const CommandContext& context, const std::string& name) {
+  // The name may pass to another volume between the requests.
+  Result<Json> response = context.make_client().send_request("volume/show", {{"name", name}});
+  ECVOL_RETURN_IF_ERROR(response.status());
+  const Json volume = *response;
+  do {
+    response = context.make_client().send_request("volume/flatten", {{"name", volume.at("identity")}});
+    ECVOL_RETURN_IF_ERROR(response.status());
+  } while (response->at("remaining_bytes") != 0);
+  context.print_result({{"is_successful", true}}, volume.at("template").is_null()
+                                                      ? fmt::format("Volume {} has no template.", name)
+                                                      : fmt::format("Flattened volume {}. It no longer depends on {}.",
+                                                                    name, volume.at("template").get<std::string>()));
+  return {};
+}
+
+void add_clone_commands(CLI::App& group, CommandContext& context) {
+  const std::shared_ptr<Json> arguments = make_arguments();
+  CLI::App& freeze = add_request_command(
+      group, context, {"freeze", "Make an unused volume a template, which never changes", "ecvol volume freeze debian"},
+      "volume/freeze", arguments,
+      [=](const Json&) { return fmt::format("Volume {} is a template.", arguments->value("name", "")); });
+  add_request_option<std::string>(freeze, "NAME", arguments, "name", "The volume's name")->required();
+
+  const auto names = std::make_shared<std::vector<std::string>>();
+  CLI::App& clone = add_request_command(
+      group, context, {"clone", "Create volumes with a template's content", "ecvol volume clone debian vm1 vm2"},
+      "volume/clone", arguments, [=](const Json&) {
+        return fmt::format("Created {} of {}.", format_count(names->size(), "clone"), arguments->value("template", ""));
+      });
+  add_request_option<std::string>(clone, "TEMPLATE", arguments, "template", "A frozen volume")->required();
+  const auto store_names = [=](const std::vector<std::string>& values) {
+    *names = values;
+    (*arguments)["names"] = absl::StrJoin(values, ",");
+  };
+  clone.add_option_function<std::vector<std::string>>("NAME", store_names, "The clones; all are created or none")
+      ->required()
+      ->check([](const std::string& name) {
+        return name.find(',') == std::string::npos ? "" : "separate the names by spaces, not commas";
+      });
+  add_setting_options(clone, arguments);
+
+  const auto name = std::make_shared<std::string>();
+  add_admin_command(
+      group, context,
+      {"flatten", "Copy the template's data into a clone, also while it is in use", "ecvol volume flatten vm1"},
+      [&context, name] { return run_volume_flatten(context, *name); })
+      .add_option("NAME", *name, "The clone's name")
+      ->required();
 }
 
 std::string format_bad_blocks(const Json& response, size_t max_count) {
@@ -227,7 +283,7 @@ void add_catalog_commands(CLI::App& app, CommandContext& context) {
 }  // namespace
 
 void add_volume_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& group = add_command_group(app, "volume", "Create, list, show, grow and delete volumes");
+  CLI::App& group = add_command_group(app, "volume", "Create, clone, list, show, grow and delete volumes");
   const std::shared_ptr<Json> arguments = make_arguments();
   // `message` may refer to {name}, {new_name} and {size}.
   const auto add_change_command = [&](const CommandDescription& description, const std::string& message) -> CLI::App& {
@@ -295,6 +351,7 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
                      "Volume {name} is protected from deletion.");
   add_change_command({"unprotect", "Allow the deletion of a volume", "ecvol volume unprotect db"},
                      "Volume {name} can be deleted.");
+  add_clone_commands(group, context);
   add_attachment_commands(group, context);
   add_request_option<std::string>(
       add_change_command({"readmit", "Let a client of an earlier volume open this one by its name",

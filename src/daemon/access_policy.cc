@@ -58,6 +58,7 @@ VolumePolicy AccessPolicy::get_volume_policy(const std::string& volume_name, con
     policy.limits.max_bytes_per_second = rule->max_bytes_per_second.value_or(policy.limits.max_bytes_per_second);
   }
   load_attribute(attributes, kReadOnlyAttribute, policy.is_read_only);
+  policy.is_read_only |= attributes.contains(kTemplateAttribute);
   load_attribute(attributes, kSingleWriterAttribute, policy.is_single_writer);
   load_attribute(attributes, kMaxIopsAttribute, policy.limits.max_iops);
   load_attribute(attributes, kMaxBytesPerSecondAttribute, policy.limits.max_bytes_per_second);

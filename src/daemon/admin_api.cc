@@ -1,5 +1,7 @@
 #include "daemon/admin_api.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <cmath>
 #include <ctime>
@@ -19,6 +21,19 @@ Result<Json> encode_result(const Result<T>& result) {
 Task<Status> rename_volume(const AdminDependencies& dependencies, std::string name, std::string new_name) {
   ECVOL_CO_RETURN_IF_ERROR(co_await dependencies.controller.rename_volume(std::move(name), new_name));
   co_return (co_await dependencies.export_provider.load_volume(new_name)).status();
+}
+
+Result<VolumeAttributes> read_new_volume_settings(RequestArguments& arguments) {
+  VolumeAttributes attributes = read_volume_settings(arguments);
+  ECVOL_RETURN_IF_ERROR(check_settings(attributes));
+  attributes.emplace(kSingleWriterDefaultAttribute, "");
+  return attributes;
+}
+
+// A client that has connected during the commit becomes read-only.
+Task<Status> freeze_volume(const AdminDependencies& dependencies, std::string name) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await dependencies.controller.freeze_volume(name));
+  co_return (co_await dependencies.export_provider.load_volume(name)).status();
 }
 
 Task<Status> set_protection(Controller& controller, std::string name, bool is_protected) {
@@ -69,12 +84,27 @@ Task<Status> AdminApi::run_when_reachable(std::string address, Task<Status> task
 
 void AdminApi::add_volume_operations() {
   operations_["volume/create"] = [this](RequestArguments& arguments) -> Result<Json> {
-    VolumeAttributes attributes = read_volume_settings(arguments);
-    ECVOL_RETURN_IF_ERROR(check_settings(attributes));
-    attributes.emplace(kSingleWriterDefaultAttribute, "");
+    const Result<VolumeAttributes> attributes = read_new_volume_settings(arguments);
+    ECVOL_RETURN_IF_ERROR(attributes.status());
+    return run_change(arguments, controller_.create_volume(arguments.read_value<std::string>("name"),
+                                                           arguments.read_value<uint64_t>("size_bytes"), *attributes));
+  };
+  operations_["volume/freeze"] = [this](RequestArguments& arguments) {
+    return run_change(arguments, freeze_volume(dependencies_, arguments.read_value<std::string>("name")));
+  };
+  operations_["volume/clone"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const Result<VolumeAttributes> attributes = read_new_volume_settings(arguments);
+    ECVOL_RETURN_IF_ERROR(attributes.status());
+    const std::vector<std::string> names = absl::StrSplit(arguments.read_value<std::string>("names"), ',');
     return run_change(arguments,
-                      controller_.create_volume(arguments.read_value<std::string>("name"),
-                                                arguments.read_value<uint64_t>("size_bytes"), std::move(attributes)));
+                      controller_.clone_volume(arguments.read_value<std::string>("template"), names, *attributes));
+  };
+  operations_["volume/flatten"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const Result<uint64_t> remaining_size =
+        run_task(arguments, controller_.flatten_volume(arguments.read_value<std::string>("name")));
+    ECVOL_RETURN_IF_ERROR(remaining_size.status());
+    if (*remaining_size == 0) record_request(arguments);
+    return Json{{"remaining_bytes", *remaining_size}};
   };
   operations_["volume/resize"] = [this](RequestArguments& arguments) {
     return run_change(arguments, controller_.resize_volume(arguments.read_value<std::string>("name"),

@@ -76,6 +76,8 @@ void add_set_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   metrics.add_scalar("set_free_bytes", "Capacity that new volumes can reserve.", status.free_bytes);
   metrics.add_scalar("set_freeing_bytes", "Capacity of deleted volumes that is being zeroed.", status.freeing_bytes);
   metrics.add_scalar("set_volumes", "Volumes in the set.", status.volume_count);
+  metrics.add_scalar("set_templates", "Volumes that are frozen.", status.template_count);
+  metrics.add_scalar("set_clones", "Volumes that depend on a template.", status.clone_count);
   metrics.add_scalar("set_catalog_damaged", "1 if the catalog is damaged beyond repair.", status.is_catalog_damaged);
   metrics.add_scalar("set_duplicate_disks", "Attached copies of members.", status.duplicate_disks.size());
   metrics.add_scalar("set_bad_blocks", "Blocks that read as an error.",

@@ -24,6 +24,13 @@ VolumeModel& Tenant::add_volume(std::string name, uint64_t size) {
   return volumes_.emplace_back(VolumeModel{std::move(name), size, std::move(history)});
 }
 
+VolumeModel& Tenant::add_clone(const VolumeModel& source, std::string name) {
+  return volumes_.emplace_back(VolumeModel{.name = std::move(name),
+                                           .size = source.size,
+                                           .history = source.history.make_clone(volumes_.size()),
+                                           .source = &source});
+}
+
 Task<Status> Tenant::send_request(Node& node, VolumeModel& volume, Request request) {
   if (!node.is_running()) co_return make_crash_error();
   ++node.call_count;
@@ -124,7 +131,8 @@ Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& hand
     if (!request.late_arrival_delay) co_await connections.main.wait_until_startable(range);
   }
   if (node.is_crashed) co_return make_crash_error();
-  const WriteContent content = request.type == RequestType::kWrite ? WriteContent::kPattern : WriteContent::kZeros;
+  const WriteContent content =
+      request.type == RequestType::kWrite && !request.has_zero_payload ? WriteContent::kPattern : WriteContent::kZeros;
   const auto write = outstanding_writes_.insert(outstanding_writes_.end(),
                                                 {&node, &volume, &Executor::get_current(), request,
                                                  volume.history.begin_write(request.offset, request.length, content)});

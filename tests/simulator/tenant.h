@@ -17,6 +17,7 @@ struct Request {
   uint64_t length = 0;
   // If set, a write uses a connection that the client closes at once, and its data arrives this much later.
   std::optional<Duration> late_arrival_delay = std::nullopt;
+  bool has_zero_payload = false;  // A kWrite whose data is zeros.
 };
 
 struct VolumeModel {
@@ -24,6 +25,8 @@ struct VolumeModel {
   uint64_t size = 0;
   VolumeHistory history;
   uint32_t request_count = 0;  // Requests in progress.
+  bool is_template = false;
+  const VolumeModel* source = nullptr;  // The template, until the clone is flattened.
 };
 
 class Tenant {
@@ -34,6 +37,7 @@ class Tenant {
   void set_self_checking_layout(std::optional<SelfCheckingLayout> layout) { self_checking_layout_ = layout; }
   // Starts the history of a volume that reads as zeros. The model lives as long as the tenant.
   VolumeModel& add_volume(std::string name, uint64_t size);
+  VolumeModel& add_clone(const VolumeModel& source, std::string name);
   // Opens the volume on `node` if necessary. A wrong answer or a late one fails the run; an error is returned.
   Task<Status> send_request(Node& node, VolumeModel& volume, Request request);
   // Reads the whole volume and returns the first error.

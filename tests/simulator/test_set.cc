@@ -108,6 +108,30 @@ VolumeModel& TestSet::create_full_volume() {
   return volume;
 }
 
+Status TestSet::freeze_volume(VolumeModel& volume) {
+  node_->open_volumes.erase(volume.name);
+  return call(get_controller().freeze_volume(volume.name));
+}
+
+Status TestSet::delete_volume(VolumeModel& volume) {
+  node_->open_volumes.erase(volume.name);
+  ECVOL_RETURN_IF_ERROR(call(get_controller().delete_volume(volume.name)));
+  std::erase(volumes_, &volume);
+  return {};
+}
+
+VolumeModel& TestSet::clone_volume(const VolumeModel& source, const std::string& name) {
+  require_ok(call(get_controller().clone_volume(source.name, {name})));
+  return *volumes_.emplace_back(&tenant_.add_clone(source, name));
+}
+
+Status TestSet::flatten_volume(const VolumeModel& volume) {
+  Result<uint64_t> remaining_size = volume.size;
+  while (remaining_size.ok() && *remaining_size != 0)
+    remaining_size = call(get_controller().flatten_volume(volume.name));
+  return remaining_size.status();
+}
+
 Status TestSet::write_blocks(VolumeModel& volume, uint64_t first_block, uint64_t block_count) {
   return scheduler_.run_task(
       tenant_.send_request(*node_, volume, {RequestType::kWrite, first_block * kBlockSize, block_count * kBlockSize}));

@@ -54,6 +54,11 @@ class TestSet {
   VolumeModel& create_volume(const std::string& name, uint64_t size);
   // Creates a volume of all the free space, writes all of it and waits for the destage.
   VolumeModel& create_full_volume();
+  // These two close the tenant's handle first.
+  Status freeze_volume(VolumeModel& volume);
+  Status delete_volume(VolumeModel& volume);
+  VolumeModel& clone_volume(const VolumeModel& source, const std::string& name);
+  Status flatten_volume(const VolumeModel& volume);
   Status write_blocks(VolumeModel& volume, uint64_t first_block, uint64_t block_count = 1);
   Status read_blocks(VolumeModel& volume, uint64_t first_block, uint64_t block_count = 1);
   // Returns before the request runs. The result is stored when it ends.

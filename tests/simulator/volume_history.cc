@@ -27,7 +27,7 @@ const uint8_t* get_pattern_table() {
 
 VolumeHistory::WriteId VolumeHistory::begin_write(uint64_t offset, uint64_t length, WriteContent content) {
   const WriteId id = writes_.size();
-  writes_.push_back({offset, length, content, layout_});
+  writes_.push_back({offset, length, content, layout_, salt_});
   const uint64_t end_block = divide_rounding_up(offset + length, kBlockSize);
   if (block_writes_.size() < end_block) block_writes_.resize(end_block, {0});
   for (uint64_t block = offset / kBlockSize; block < end_block; ++block) block_writes_[block].push_back(id);
@@ -36,7 +36,7 @@ VolumeHistory::WriteId VolumeHistory::begin_write(uint64_t offset, uint64_t leng
 
 const uint8_t* VolumeHistory::get_expected_bytes(WriteId id, uint64_t offset) const {
   if (writes_[id].content == WriteContent::kZeros) return Block::get_zero_block().data();
-  const uint64_t pattern = mix_bits(mix_bits(mix_bits(salt_) + id) + offset / kBlockSize) % kPatternCount;
+  const uint64_t pattern = mix_bits(mix_bits(mix_bits(writes_[id].salt) + id) + offset / kBlockSize) % kPatternCount;
   const uint8_t* const block = get_pattern_table() + pattern;
   const std::optional<SelfCheckingLayout> layout = writes_[id].layout;
   if (!layout) return block + offset % kBlockSize;

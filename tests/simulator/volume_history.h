@@ -28,6 +28,12 @@ class VolumeHistory {
 
   // Volumes with different values of `salt` never hold the same pattern.
   explicit VolumeHistory(uint64_t salt) : salt_(salt) {}
+  // The history of a clone, whose own writes have the patterns of `salt`. No write is in progress.
+  VolumeHistory make_clone(uint64_t salt) const {
+    VolumeHistory clone = *this;
+    clone.salt_ = salt;
+    return clone;
+  }
 
   // Later writes of a pattern take their bytes from self-checking blocks, or from random ones for nullopt.
   void set_self_checking_layout(std::optional<SelfCheckingLayout> layout) { layout_ = layout; }
@@ -47,6 +53,7 @@ class VolumeHistory {
     uint64_t length;
     WriteContent content;
     std::optional<SelfCheckingLayout> layout;
+    uint64_t salt;
     LogicalTime visible_time = kNever;
     LogicalTime failure_time = kNever;
     bool is_excluded = false;
@@ -62,7 +69,7 @@ class VolumeHistory {
   mutable std::vector<uint8_t> self_checking_block_;
   LogicalTime time_ = 0;
   // Write 0 is the volume's initial content.
-  std::vector<Write> writes_{{0, kNever, WriteContent::kZeros, std::nullopt, 0}};
+  std::vector<Write> writes_{{0, kNever, WriteContent::kZeros, std::nullopt, 0, 0}};
   std::vector<std::vector<WriteId>> block_writes_;  // By block, oldest first.
 };
 

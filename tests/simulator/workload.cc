@@ -1,6 +1,9 @@
 #include "simulator/workload.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <set>
 
 #include "engine/lane/records.h"
 #include "simulator/checksum_area.h"
@@ -16,6 +19,10 @@ bool is_undecided(const Status& status) {
   return status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kAborted;
 }
 
+Task<Status> discard_value(Task<Result<uint64_t>> task) {
+  co_return (co_await task).status();
+}
+
 }  // namespace
 
 Workload::Workload(Cluster& cluster, Monitor& monitor)
@@ -28,7 +35,8 @@ Workload::Workload(Cluster& cluster, Monitor& monitor)
       max_burst_size_(random_.draw_choice<uint64_t>({2, 8, 40})),
       read_percent_(random_.draw_choice<uint64_t>({20, 40, 60})),
       large_request_percent_(random_.draw_choice<uint64_t>({1, 3, 10})),
-      abandoned_write_percent_(random_.draw_choice<uint64_t>({0, 1, 5})) {
+      abandoned_write_percent_(random_.draw_choice<uint64_t>({0, 1, 5})),
+      has_clones_(random_.draw_one_in(2)) {
   // One layout for all volumes, so that a stale block of any volume has the CRC-32C of the expected one.
   if (!random_.draw_one_in(4))
     tenant_.set_self_checking_layout(kSelfCheckingLayouts[random_.draw_below(kSelfCheckingLayouts.size())]);
@@ -60,7 +68,7 @@ Task<> Workload::generate_requests() {
 
 Request Workload::draw_request(const VolumeModel& volume) {
   RequestType type = random_.draw_one_in(20) ? RequestType::kGetAllocation : RequestType::kRead;
-  if (random_.draw_below(100) >= read_percent_) {
+  if (random_.draw_below(100) >= read_percent_ && !volume.is_template) {
     type = random_.draw_one_in(8) ? RequestType::kWriteZeroes : RequestType::kWrite;
   }
   const uint64_t volume_block_count = volume.size / kBlockSize;
@@ -84,6 +92,7 @@ Request Workload::draw_request(const VolumeModel& volume) {
   }
   const uint64_t offset = first_block * kBlockSize + kCellBoundaries[first_cell];
   Request request{type, offset, (first_block + block_count - 1) * kBlockSize + kCellBoundaries[end_cell] - offset};
+  request.has_zero_payload = type == RequestType::kWrite && random_.draw_one_in(16);
   const bool is_write = type == RequestType::kWrite || type == RequestType::kWriteZeroes;
   if (is_write && random_.draw_below(100) < abandoned_write_percent_) {
     request.late_arrival_delay = random_.draw_duration({}, random_.draw_choice<Duration>({100us, 5ms, 100ms}));
@@ -118,32 +127,40 @@ void Workload::check_error(const Node& node, const Status& status, TimePoint sta
 }
 
 Task<> Workload::generate_volume_operations() {
-  const auto max_interval = random_.draw_choice<Duration>({100ms, 400ms, 1s});
+  const auto max_interval = random_.draw_choice<Duration>({100ms, 400ms, 1s}) / (has_clones_ ? 3 : 1);
   while (!is_stopped_) {
     co_await sleep_for(random_.draw_duration({}, volumes_.size() < 2 ? 10ms : max_interval));
     if (suspension_count_ > 0 || is_stopped_) continue;
     is_volume_operation_running_ = true;
     const uint64_t choice = random_.draw_below(4);
-    if (volumes_.empty() || (choice < 2 && volumes_.size() < kMaxVolumeCount)) {
+    if (has_clones_ && !volumes_.empty() && !random_.draw_one_in(3)) {
+      co_await run_clone_operation();
+    } else if (volumes_.empty() || (choice < 2 && volumes_.size() < kMaxVolumeCount)) {
       co_await create_volume();
     } else if (choice == 2) {
       co_await resize_volume();
     } else {
-      co_await delete_volume();
+      co_await delete_volume(*random_.draw_element(volumes_));
     }
     is_volume_operation_running_ = false;
   }
 }
 
 uint64_t Workload::draw_growth() {
-  return kBlockSize * random_.draw_between(1, monitor_.get_status().capacity_bytes / kBlockSize / 3);
+  return kBlockSize *
+         random_.draw_between(1, monitor_.get_status().capacity_bytes / kBlockSize / (has_clones_ ? 5 : 3));
 }
 
-Task<> Workload::create_volume() {
+std::string Workload::draw_unused_name() {
   std::string name;
   do {
     name = fmt::format("volume{}", random_.draw_below(kMaxVolumeCount + 1));
   } while (std::ranges::count(volumes_, name, &VolumeModel::name) > 0);
+  return name;
+}
+
+Task<> Workload::create_volume() {
+  const std::string name = draw_unused_name();
   const uint64_t size = draw_growth();
   const Status status = co_await repeat_until_decided(
       fmt::format("create {} size={}", name, size),
@@ -153,6 +170,7 @@ Task<> Workload::create_volume() {
 
 Task<> Workload::resize_volume() {
   VolumeModel& volume = *random_.draw_element(volumes_);
+  if (volume.is_template) co_return;
   const uint64_t size = volume.size + draw_growth();
   const Status status = co_await repeat_until_decided(
       fmt::format("resize {} size={}", volume.name, size),
@@ -160,15 +178,89 @@ Task<> Workload::resize_volume() {
   if (status.ok()) volume.size = size;
 }
 
-Task<> Workload::delete_volume() {
-  VolumeModel* const volume = random_.draw_element(volumes_);
-  std::erase(volumes_, volume);
-  while (volume->request_count > 0) co_await sleep_for(1ms);
-  for (Node* node : cluster_.get_running_nodes()) node->open_volumes.erase(volume->name);
+Task<> Workload::close_volume(VolumeModel& volume) {
+  std::erase(volumes_, &volume);
+  while (volume.request_count > 0) co_await sleep_for(1ms);
+  for (Node* node : cluster_.get_running_nodes()) node->open_volumes.erase(volume.name);
+}
+
+Task<> Workload::delete_volume(VolumeModel& volume) {
+  while (!list_clones(volume).empty()) {
+    VolumeModel& clone = *list_clones(volume).front();
+    if (random_.draw_one_in(2)) co_await flatten_volume(clone);
+    if (clone.source != nullptr) co_await delete_volume(clone);
+  }
+  co_await close_volume(volume);
   const Status status = co_await repeat_until_decided(
-      "delete " + volume->name, [&](Controller& controller) { return controller.delete_volume(volume->name); },
+      "delete " + volume.name, [&](Controller& controller) { return controller.delete_volume(volume.name); },
       ErrorCode::kNotFound);
   if (!status.ok()) scheduler_.fail("delete_volume failed: {}", status.ToString());
+}
+
+std::vector<VolumeModel*> Workload::list_clones(const VolumeModel& source) const {
+  std::vector<VolumeModel*> clones = volumes_;
+  std::erase_if(clones, [&](const VolumeModel* volume) { return volume->source != &source; });
+  return clones;
+}
+
+Task<> Workload::run_clone_operation() {
+  VolumeModel& volume = *random_.draw_element(volumes_);
+  if (volume.source != nullptr) {
+    if (random_.draw_one_in(4)) co_await flatten_volume(volume);
+  } else if (const auto source = std::ranges::find_if(volumes_, &VolumeModel::is_template); source != volumes_.end()) {
+    co_await clone_volume(**source);
+  } else {
+    co_await freeze_volume(volume);
+    if (volume.is_template) co_await clone_volume(volume);
+  }
+}
+
+Task<> Workload::freeze_volume(VolumeModel& volume) {
+  co_await close_volume(volume);
+  const VolumeInfo info = co_await attempt_operation(
+      "freeze", volume, [&](Controller& controller) { return controller.freeze_volume(volume.name); });
+  volume.is_template = info.attributes.contains(kTemplateAttribute);
+  volumes_.push_back(&volume);
+}
+
+Task<> Workload::clone_volume(const VolumeModel& source) {
+  if (volumes_.size() == kMaxVolumeCount) co_return;
+  std::vector<std::string> names = {draw_unused_name()};
+  if (const std::string name = draw_unused_name(); name != names.front() && volumes_.size() + 2 <= kMaxVolumeCount)
+    names.push_back(name);
+  const Status status = co_await repeat_until_decided(
+      fmt::format("clone {} {}", source.name, fmt::join(names, " ")),
+      [&](Controller& controller) { return controller.clone_volume(source.name, names); }, ErrorCode::kAlreadyExists);
+  if (!status.ok()) co_return;
+  for (const std::string& name : names) volumes_.push_back(&tenant_.add_clone(source, name));
+}
+
+Task<> Workload::flatten_volume(VolumeModel& volume) {
+  const VolumeInfo info = co_await attempt_operation(
+      "flatten", volume, [&](Controller& controller) { return discard_value(controller.flatten_volume(volume.name)); });
+  if (info.template_name.empty()) volume.source = nullptr;
+}
+
+Task<VolumeInfo> Workload::attempt_operation(std::string verb, const VolumeModel& volume, VolumeOperation operation) {
+  if (Node* const node = monitor_.get_active_node()) {
+    const TimePoint start_time = get_time();
+    scheduler_.trace("host {} {} {} starts", node->host, verb, volume.name);
+    const Status status = co_await cluster_.call_node(*node, operation(*node->controller));
+    scheduler_.trace("host {} {} {} ends: {}", node->host, verb, volume.name, status.ToString());
+    ++scheduler_.get_counters()["volumes." + verb + (status.ok() ? "" : "_failed")];
+    if (!status.ok()) check_error(*node, status, start_time);
+  }
+  // An editor runs after every earlier change has committed.
+  VolumeInfo info;
+  const AttributeEditor copy_info = [&](const VolumeInfo& current) {
+    info = current;
+    return Status();
+  };
+  std::ignore = co_await repeat_until_decided(
+      "inspect " + volume.name,
+      [&](Controller& controller) { return controller.update_volume_attributes(volume.name, copy_info); },
+      ErrorCode::kOk);
+  co_return info;
 }
 
 // Returns OK or kResourceExhausted. `repetition_code` is the answer if an earlier, undecided attempt took effect.
@@ -194,25 +286,38 @@ Task<> Workload::overwrite_bad_blocks(Node& node) {
   const Result<std::vector<BadBlock>> blocks =
       co_await cluster_.call_node(node, node.controller->list_bad_blocks(100'000));
   if (!blocks.ok()) scheduler_.fail("list_bad_blocks failed: {}", blocks.status().ToString());
+  std::set<std::string> template_names;
   for (const BadBlock& block : *blocks) {
     const auto volume = std::ranges::find(volumes_, block.volume_name, &VolumeModel::name);
     if (volume == volumes_.end()) scheduler_.fail("a bad block is in the unknown volume '{}'", block.volume_name);
-    Status status = co_await tenant_.send_request(node, **volume, {RequestType::kWrite, block.offset, kBlockSize});
-    const uint64_t max_held_count = std::min<uint64_t>(
-        kMaxRecordRunCount, compute_cluster_layout(cluster_.get_options()).get_max_record_block_count());
-    if (absl::IsUnavailable(status) &&
-        node.controller->get_status().undestageable_bytes >= max_held_count * kBlockSize) {
-      // The lane holds too many blocks of damaged rows, and only a write of whole rows adds none (J15).
-      const FormatOptions& format = cluster_.get_options().format;
-      const uint64_t stripe_size = format.data_count * format.strip_size;
-      const uint64_t offset = block.offset / stripe_size * stripe_size;
-      const RequestType type = stripe_size > format.max_request_size ? RequestType::kWriteZeroes : RequestType::kWrite;
-      status = co_await tenant_.send_request(node, **volume,
-                                             {type, offset, std::min(stripe_size, (*volume)->size - offset)});
-    }
-    if (!status.ok()) scheduler_.fail("overwriting a bad block failed: {}", status.ToString());
-    ++scheduler_.get_counters()["operator.overwrite_bad_block"];
+    if ((*volume)->is_template) template_names.insert(block.volume_name);
+    for (VolumeModel* target : (*volume)->is_template ? list_clones(**volume) : std::vector{*volume})
+      co_await overwrite_block(node, *target, block.offset);
   }
+  for (const std::string& name : template_names) {
+    VolumeModel& source = **std::ranges::find(volumes_, name, &VolumeModel::name);
+    for (VolumeModel* clone : list_clones(source)) {
+      while (clone->source != nullptr) co_await flatten_volume(*clone);
+    }
+    co_await delete_volume(source);
+    while (node.controller->get_status().freeing_bytes != 0) co_await sleep_for(5ms);
+  }
+}
+
+Task<> Workload::overwrite_block(Node& node, VolumeModel& volume, uint64_t block_offset) {
+  Status status = co_await tenant_.send_request(node, volume, {RequestType::kWrite, block_offset, kBlockSize});
+  const uint64_t max_held_count = std::min<uint64_t>(
+      kMaxRecordRunCount, compute_cluster_layout(cluster_.get_options()).get_max_record_block_count());
+  if (absl::IsUnavailable(status) && node.controller->get_status().undestageable_bytes >= max_held_count * kBlockSize) {
+    // The lane holds too many blocks of damaged rows, and only a write of whole rows adds none (J15).
+    const FormatOptions& format = cluster_.get_options().format;
+    const uint64_t stripe_size = format.data_count * format.strip_size;
+    const uint64_t offset = block_offset / stripe_size * stripe_size;
+    const RequestType type = stripe_size > format.max_request_size ? RequestType::kWriteZeroes : RequestType::kWrite;
+    status = co_await tenant_.send_request(node, volume, {type, offset, std::min(stripe_size, volume.size - offset)});
+  }
+  if (!status.ok()) scheduler_.fail("overwriting a bad block failed: {}", status.ToString());
+  ++scheduler_.get_counters()["operator.overwrite_bad_block"];
 }
 
 Task<> Workload::verify_volumes(Node& node) {
@@ -224,6 +329,10 @@ Task<> Workload::verify_volumes(Node& node) {
     const auto info = std::ranges::find(*infos, volume->name, &VolumeInfo::name);
     if (info == infos->end() || info->size_bytes != volume->size) {
       scheduler_.fail("volume {} with size {} is not listed", volume->name, volume->size);
+    }
+    if (info->attributes.contains(kTemplateAttribute) != volume->is_template ||
+        info->template_name != (volume->source != nullptr ? volume->source->name : "")) {
+      scheduler_.fail("volume {} has the wrong role; its template is '{}'", volume->name, info->template_name);
     }
     const Status status = co_await tenant_.verify_volume(node, *volume);
     if (!status.ok()) scheduler_.fail("P1: volume {} is unreadable: {}", volume->name, status.ToString());

@@ -19,6 +19,7 @@ class Workload {
   bool is_idle() const { return requests_.get_task_count() == 0 && !is_volume_operation_running_; }
   uint64_t get_successful_request_count() const { return successful_request_count_; }
 
+  // A template with bad blocks is deleted, after its clones have overwritten them and are flattened.
   Task<> overwrite_bad_blocks(Node& node);
   // Fails the run unless `node` lists exactly the expected volumes and all their blocks read correctly.
   Task<> verify_volumes(Node& node);
@@ -34,7 +35,19 @@ class Workload {
   Task<> generate_volume_operations();
   Task<> create_volume();
   Task<> resize_volume();
-  Task<> delete_volume();
+  Task<> delete_volume(VolumeModel& volume);
+  // Freezes a volume, or clones a template, or flattens a clone.
+  Task<> run_clone_operation();
+  Task<> freeze_volume(VolumeModel& volume);
+  Task<> clone_volume(const VolumeModel& source);
+  Task<> flatten_volume(VolumeModel& volume);
+  // Removes the volume from `volumes_`, and waits until it has no request and no handle.
+  Task<> close_volume(VolumeModel& volume);
+  // Runs `operation` once, because a damaged row may block it for good. Returns the volume's state after it.
+  Task<VolumeInfo> attempt_operation(std::string verb, const VolumeModel& volume, VolumeOperation operation);
+  Task<> overwrite_block(Node& node, VolumeModel& volume, uint64_t block_offset);
+  std::vector<VolumeModel*> list_clones(const VolumeModel& source) const;
+  std::string draw_unused_name();
   uint64_t draw_growth();
   Task<Status> repeat_until_decided(std::string description, VolumeOperation operation, ErrorCode repetition_code);
 
@@ -51,6 +64,7 @@ class Workload {
   const uint64_t read_percent_;
   const uint64_t large_request_percent_;
   const uint64_t abandoned_write_percent_;
+  const bool has_clones_;
   uint64_t successful_request_count_ = 0;
   uint32_t suspension_count_ = 0;
   bool is_volume_operation_running_ = false;

@@ -1,13 +1,12 @@
-// The volume table. catalog_extents.cc allocates and frees extents.
+// The volume table. catalog_extents.cc allocates and frees extents, and catalog_clones.cc has templates and clones.
 #include "engine/catalog/catalog.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
 
 #include "base/units.h"
+#include "engine/catalog/volume_name.h"
 #include "engine/catalog/writer_upgrade.h"
 
 namespace ecvol {
@@ -69,22 +68,6 @@ class VolumeHandle final : public Volume {
   const std::shared_ptr<std::atomic<uint32_t>> open_count_;
 };
 
-std::string quote_name(const std::string& name) {
-  return "'" + absl::CHexEscape(name.substr(0, 2 * kMaxVolumeNameLength)) + "'";
-}
-
-Status check_name(const std::string& name) {
-  const auto is_allowed = [](char letter) {
-    return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
-  };
-  if (!name.empty() && name.size() <= kMaxVolumeNameLength && std::ranges::all_of(name, is_allowed) && name != "." &&
-      name != "..") {
-    return {};
-  }
-  return make_error(ErrorCode::kInvalidArgument, "volume name {} is not 1 to {} letters, digits, '.', '_' and '-'",
-                    quote_name(name), kMaxVolumeNameLength);
-}
-
 Status check_size(uint64_t size) {
   if (size != 0 && size % kBlockSize == 0) return {};
   return make_error(ErrorCode::kInvalidArgument, "volume size {} is not a positive multiple of {}", size, kBlockSize);
@@ -131,6 +114,7 @@ void Catalog::add_entry(VolumeEntry volume) {
   Entry& entry = entries_[volume.id];
   entry.state = std::make_shared<VolumeState>(services_, *lane.lane, *lane.latencies, zeroing_queues_[lane_index],
                                               volume.id, volume.size);
+  if (volume.is_template()) entry.state->refuse_writes();
   entry.volume = std::move(volume);
 }
 
@@ -156,12 +140,14 @@ void Catalog::update_totals() {
   totals_.free_bytes = (unreserved_count - std::min(unreserved_count, deleted_count)) * layout_.get_extent_size();
   totals_.freeing_bytes = deleted_count * layout_.get_extent_size();
   totals_.volume_count = volume_ids_.size();
+  count_clones();
   changed_.notify_all();
 }
 
 Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, std::shared_ptr<void> owner) {
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) return entry.status();
+  ++(*entry)->open_serial;
   return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, get_identity((*entry)->volume),
                                         (*entry)->state, (*entry)->open_count);
 }
@@ -174,6 +160,7 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
     if (holder.name == volume.name && holder.volume_id != volume.id) former_name_holders.push_back(holder.client_name);
     if (holder.volume_id == volume.id) retired_name_holders.emplace_back(holder.name, holder.client_name);
   }
+  const auto template_entry = entries_.find(volume.template_id);
   return {.name = volume.name,
           .size_bytes = volume.size,
           .allocated_bytes = std::min(volume.size, entry.allocated_extent_count * layout_.get_extent_size()),
@@ -183,7 +170,9 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .attachments = volume.attachments,
           .former_name_holders = std::move(former_name_holders),
           .has_unknown_former_holders = totals_.is_damaged && store_.is_header_lost(),
-          .retired_name_holders = std::move(retired_name_holders)};
+          .retired_name_holders = std::move(retired_name_holders),
+          .template_name = template_entry == entries_.end() ? "" : template_entry->second.volume.name,
+          .clone_count = entry.clone_count};
 }
 
 std::vector<VolumeInfo> Catalog::list_volumes() const {
@@ -231,10 +220,11 @@ uint64_t Catalog::count_unreserved_extents() const {
   return usable_count - std::min(usable_count, reserved_extent_count_);
 }
 
-Status Catalog::check_space(uint64_t extent_count, uint64_t size) const {
+Status Catalog::check_space(uint64_t extent_count, uint64_t size, size_t volume_count) const {
   if (extent_count <= count_unreserved_extents()) return {};
   const uint64_t extent_size = layout_.get_extent_size();
-  return make_error(ErrorCode::kResourceExhausted, "no space for a volume of {}: {} are free, which is {} too little",
+  return make_error(ErrorCode::kResourceExhausted, "no space for {} of {}: {} are free, which is {} too little",
+                    volume_count == 1 ? "a volume" : fmt::format("{} volumes", volume_count),
                     format_size_with_bytes(size), format_size(count_unreserved_extents() * extent_size),
                     format_size((extent_count - count_unreserved_extents()) * extent_size));
 }
@@ -265,16 +255,47 @@ Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttri
   const TimePoint deadline = context_.get_io_deadline();
   ECVOL_CO_RETURN_IF_ERROR(
       co_await wait_for_change(name, count_extents(std::min(size, layout_.get_capacity())), deadline));
-  if (volume_ids_.contains(name))
-    co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
-  ECVOL_CO_RETURN_IF_ERROR(check_space(count_extents(size), size));
-  if (entries_.size() >= layout_.max_volume_count || store_.get_last_volume_id() + 1 == ExtentOwner::kUnknown) {
-    co_return make_error(ErrorCode::kResourceExhausted, "cannot create volume {}: the set holds at most {} volumes",
-                         quote_name(name), layout_.max_volume_count);
+  std::vector<std::string> names = {std::move(name)};
+  VolumeEntry prototype{.size = size, .attributes = std::move(attributes)};
+  co_return co_await add_volumes(std::move(names), std::move(prototype), deadline);
+}
+
+Task<Status> Catalog::add_volumes(std::vector<std::string> names, VolumeEntry prototype, TimePoint deadline) {
+  for (const std::string& name : names) {
+    if (volume_ids_.contains(name) || deleted_names_.contains(name))
+      co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
   }
-  VolumeEntry volume{store_.get_last_volume_id() + 1, size, std::move(name), std::move(attributes)};
-  Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&volume.nonce), sizeof(volume.nonce)});
-  co_return co_await change_volume(std::move(volume), count_extents(size), deadline);
+  const uint64_t extent_count = count_extents(prototype.size) * names.size();
+  ECVOL_CO_RETURN_IF_ERROR(check_space(extent_count, prototype.size, names.size()));
+  std::vector<VolumeEntry> volumes;
+  prototype.id = store_.get_last_volume_id();
+  for (std::string& name : names) {
+    if (entries_.size() + volumes.size() >= layout_.max_volume_count || ++prototype.id == ExtentOwner::kUnknown) {
+      co_return make_error(ErrorCode::kResourceExhausted, "cannot create volume {}: the set holds at most {} volumes",
+                           quote_name(name), layout_.max_volume_count);
+    }
+    prototype.name = std::move(name);
+    Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&prototype.nonce), sizeof(prototype.nonce)});
+    volumes.push_back(prototype);
+  }
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volumes.front()));
+  if (!store_.can_add_volumes(volumes)) {
+    co_return make_error(ErrorCode::kResourceExhausted,
+                         "the volume table cannot take {} volumes in one change; create fewer, or shorten their "
+                         "names and settings",
+                         volumes.size());
+  }
+  reserved_extent_count_ += extent_count;
+  update_totals();
+  co_return co_await apply_change(run_exclusively(commit_new_volumes(std::move(volumes))), deadline);
+}
+
+Task<> Catalog::commit_new_volumes(std::vector<VolumeEntry> volumes) {
+  if (!co_await store_.add_volumes(volumes)) co_return;
+  for (const VolumeEntry& volume : volumes) {
+    add_entry(volume);
+    entries_.at(volume.id).state->set_template(find_template_map(volume));
+  }
 }
 
 Status Catalog::check_entry_size(const VolumeEntry& volume) const {
@@ -304,9 +325,11 @@ Task<Status> Catalog::change_volume(VolumeEntry volume, uint64_t added_extent_co
 
 Task<> Catalog::commit_volume(VolumeEntry volume) {
   if (!co_await store_.store_volume(volume)) co_return;
-  if (!entries_.contains(volume.id)) co_return add_entry(std::move(volume));
   Entry& entry = entries_.at(volume.id);
-  co_await call_on(entry.state->get_executor(), [&] { entry.state->set_size(volume.size); });
+  co_await call_on(entry.state->get_executor(), [&] {
+    entry.state->set_size(volume.size);
+    if (volume.template_id == 0 && entry.volume.template_id != 0) entry.state->set_template(nullptr);
+  });
   volume_ids_.erase(entry.volume.name);
   volume_ids_[volume.name] = volume.id;
   entry.volume = std::move(volume);
@@ -373,6 +396,7 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeB
   info.attributes = volume.attributes;
   info.attachments = volume.attachments;
   ECVOL_CO_RETURN_IF_ERROR(update.editor(info));
+  ECVOL_CHECK(info.attributes.contains(kTemplateAttribute) == volume.is_template(), volume.id);
   std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
   const size_t removed_count = std::erase_if(holders, [&](const FormerNameHolder& holder) {
     if (holder.volume_id == volume.id)
@@ -407,6 +431,10 @@ Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) co_return entry.status();
   VolumeEntry volume = (*entry)->volume;
+  if (volume.is_template()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is a template and cannot change; resize a clone",
+                         quote_name(name));
+  }
   if (size < volume.size) {
     co_return make_error(ErrorCode::kInvalidArgument, "size {} is less than the {} of volume {}; volumes only grow",
                          format_size_with_bytes(size), format_size_with_bytes(volume.size), quote_name(name));
@@ -418,22 +446,35 @@ Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
 
 Task<Status> Catalog::delete_volume(std::string name) {
   const TimePoint deadline = context_.get_io_deadline();
+  const auto check_deletion = [&](const Entry& entry) -> Status {
+    if (entry.volume.attributes.contains(kProtectedAttribute))
+      return make_error(ErrorCode::kFailedPrecondition, "volume {} is protected from deletion", quote_name(name));
+    if (entry.clone_count == 0) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {} is the template of {} of the set's volumes, which `ecvol volume list` shows; flatten "
+                      "or delete them first",
+                      quote_name(name), entry.clone_count);
+  };
+  const Result<Entry*> entry = co_await wait_until_unused(name, deadline, check_deletion);
+  if (!entry.ok()) co_return entry.status();
+  const VolumeEntry& volume = (*entry)->volume;
+  ECVOL_CO_RETURN_IF_ERROR(check_name_retirement(volume.name, volume.id, volume.attributes, volume.attachments,
+                                                 store_.get_former_name_holders()));
+  co_return co_await apply_change(run_deletion(**entry), deadline);
+}
+
+Task<Result<Catalog::Entry*>> Catalog::wait_until_unused(std::string name, TimePoint deadline,
+                                                         std::function<Status(const Entry&)> check) {
   const TimePoint close_deadline = get_time() + kCloseGrace;
   while (true) {
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, 0, deadline));
     const Result<Entry*> entry = find_entry(name);
     if (!entry.ok()) co_return entry.status();
-    if ((*entry)->volume.attributes.contains(kProtectedAttribute)) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is protected from deletion", quote_name(name));
-    }
+    ECVOL_CO_RETURN_IF_ERROR(check(**entry));
     const uint32_t open_count = *(*entry)->open_count;
     const VolumeEntry& volume = (*entry)->volume;
     const auto attachment = std::ranges::find_if(volume.attachments, &Attachment::is_active);
-    if (open_count == 0 && attachment == volume.attachments.end()) {
-      ECVOL_CO_RETURN_IF_ERROR(check_name_retirement(volume.name, volume.id, volume.attributes, volume.attachments,
-                                                     store_.get_former_name_holders()));
-      co_return co_await apply_change(run_deletion(**entry), deadline);
-    }
+    if (open_count == 0 && attachment == volume.attachments.end()) co_return entry;
     if (get_time() >= close_deadline && attachment != volume.attachments.end())
       co_return make_attached_error(volume.name, *attachment);
     if (get_time() >= close_deadline) {

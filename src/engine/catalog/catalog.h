@@ -1,4 +1,4 @@
-// Creates, resizes and deletes volumes, and allocates and frees their extents.
+// Creates, clones, resizes and deletes volumes, and allocates and frees their extents.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -23,6 +23,8 @@ struct CatalogTotals {
   std::atomic<uint64_t> free_bytes = 0;
   std::atomic<uint64_t> freeing_bytes = 0;
   std::atomic<uint64_t> volume_count = 0;
+  std::atomic<uint64_t> template_count = 0;
+  std::atomic<uint64_t> clone_count = 0;
   std::atomic<bool> is_damaged = false;
 };
 
@@ -59,6 +61,9 @@ class Catalog {
   Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);
   Task<Status> resize_volume(std::string name, uint64_t size);
   Task<Status> delete_volume(std::string name);
+  Task<Status> freeze_volume(std::string name);
+  Task<Status> clone_volume(std::string template_name, std::vector<std::string> names, VolumeAttributes attributes);
+  Task<Result<uint64_t>> flatten_volume(std::string name);
   Task<Status> resolve_bad_block(std::string name, uint64_t offset, bool is_stored);
   // Gives up the damaged parts of the catalog: their ranges read as zeros afterwards, and their extents are freed.
   Task<Status> restore_catalog();
@@ -78,6 +83,8 @@ class Catalog {
     uint64_t allocated_extent_count = 0;
     std::shared_ptr<VolumeState> state;
     std::shared_ptr<std::atomic<uint32_t>> open_count = std::make_shared<std::atomic<uint32_t>>(0);
+    uint64_t open_serial = 0;  // Rises with each new handle.
+    uint32_t clone_count = 0;  // As of the last update_totals().
   };
   struct AttributeUpdate {
     std::string name;
@@ -98,14 +105,22 @@ class Catalog {
   Task<Status> wait_for_change(std::string name, uint64_t extent_count, TimePoint deadline);
   // Also waits for the deletion of a volume that has `name` as its name or identity.
   Task<Status> wait_for_pending_change(std::string name, TimePoint deadline);
+  // wait_for_change(), and then briefly for the end of the volume's connections and active attachments. `check` may
+  // refuse the volume before that.
+  Task<Result<Entry*>> wait_until_unused(std::string name, TimePoint deadline,
+                                         std::function<Status(const Entry&)> check);
   uint64_t count_unreserved_extents() const;
-  Status check_space(uint64_t extent_count, uint64_t size) const;
+  // `extent_count` is for all `volume_count` volumes, and `size` for each.
+  Status check_space(uint64_t extent_count, uint64_t size, size_t volume_count = 1) const;
   // The change continues after a timeout, because a submitted record is never abandoned.
   Task<Status> apply_change(Task<> change, TimePoint deadline);
   Task<> report_completion(Task<> change, std::shared_ptr<bool> is_finished);
   // No other change of the volume table starts during `commit`, which therefore waits for no volume's writes.
   Task<> run_exclusively(Task<> commit);
-  // Adds or replaces an entry of the volume table. `added_extent_count` extents are reserved for it.
+  // Adds a copy of `prototype` for each of `names`, all in one change. It follows wait_for_change() at once.
+  Task<Status> add_volumes(std::vector<std::string> names, VolumeEntry prototype, TimePoint deadline);
+  Task<> commit_new_volumes(std::vector<VolumeEntry> volumes);
+  // Replaces an entry of the volume table. `added_extent_count` extents are reserved for it.
   Task<Status> change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline);
   Status check_entry_size(const VolumeEntry& volume) const;
   // Commits all queued updates as one change, because hundreds of clients may connect or begin to write at once.
@@ -116,6 +131,12 @@ class Catalog {
   Task<> run_deletion(Entry entry);
   Task<> commit_deletion(Entry entry);
   Task<> count_when_idle(std::shared_ptr<VolumeState> volume, std::shared_ptr<size_t> idle_count);
+
+  // Null unless `volume` is a clone. The map is empty if a damaged catalog lacks the template.
+  std::shared_ptr<const ExtentMap> find_template_map(const VolumeEntry& volume) const;
+  // Gives each clone the template that a restoration has left it.
+  Task<> update_templates();
+  void count_clones();
 
   Task<Result<uint32_t>> allocate_extent(uint32_t volume_id, uint32_t volume_extent);
   Task<> release_extents(uint32_t volume_id, std::vector<uint32_t> extents);

@@ -71,8 +71,9 @@ void Catalog::load_volumes() {
     ++entry.allocated_extent_count;
   }
   for (const auto& [id, entry] : entries_) {
-    if (added_ids.contains(id) && entry.volume.trim.blocks.get_count() != 0)
-      entry.state->resume_trim(entry.volume.trim);
+    if (!added_ids.contains(id)) continue;
+    entry.state->set_template(find_template_map(entry.volume));
+    if (entry.volume.trim.blocks.get_count() != 0) entry.state->resume_trim(entry.volume.trim);
   }
 }
 

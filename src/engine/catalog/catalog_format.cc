@@ -10,6 +10,7 @@
 #include <array>
 #include <cstring>
 #include <functional>
+#include <set>
 
 #include "base/archive.h"
 
@@ -152,15 +153,18 @@ struct EntryExtension {
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.attachments);
     archive.visit_required(2, self.reader_hosts);
+    archive.visit_required(3, self.template_id);
   }
 
   std::vector<StoredAttachment> attachments;  // Those that may write.
   std::vector<StoredReaderHost> reader_hosts;
+  uint32_t template_id = 0;
 };
 
 void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
-  if (entry.attachments.empty()) return;
+  if (entry.attachments.empty() && entry.template_id == 0) return;
   EntryExtension extension;
+  extension.template_id = entry.template_id;
   for (const Attachment& attachment : entry.attachments) {
     if (!attachment.is_read_only) extension.attachments.push_back({attachment});
   }
@@ -177,7 +181,8 @@ bool decode_extensions(Decoder& decoder, VolumeTableBlock& entries) {
     EntryExtension extension;
     decoder(extension);
     const auto entry = std::ranges::find(entries, volume_id, &VolumeEntry::id);
-    if (entry == entries.end()) return false;
+    if (entry == entries.end() || (extension.template_id != 0 && entry->is_template())) return false;
+    entry->template_id = extension.template_id;
     for (const Attachment& attachment : extension.attachments) {
       if (attachment.id.empty() || (!attachment.is_active() && attachment.state != AttachmentState::kRevoked))
         return false;
@@ -331,6 +336,18 @@ size_t get_remaining_size(const VolumeTableBlock& entries) {
   size_t size = kMaxEntryCountSize;
   for (const VolumeEntry& entry : entries) size += get_encoded_size(entry);
   return kCatalogBodySize - std::min(size, kCatalogBodySize);
+}
+
+std::vector<VolumeEntry> list_orphaned_clones(const std::vector<VolumeEntry>& volumes) {
+  std::set<uint32_t> template_ids;
+  for (const VolumeEntry& volume : volumes) {
+    if (volume.is_template()) template_ids.insert(volume.id);
+  }
+  std::vector<VolumeEntry> clones;
+  std::ranges::copy_if(volumes, std::back_inserter(clones), [&](const VolumeEntry& volume) {
+    return volume.template_id != 0 && !template_ids.contains(volume.template_id);
+  });
+  return clones;
 }
 
 Block encode_catalog_block(uint64_t index, uint64_t generation, const CatalogBlock& content) {

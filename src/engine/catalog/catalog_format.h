@@ -40,6 +40,9 @@ struct VolumeEntry {
   // Random, and a part of the identity, because an older copy of the set gives `id` out again. 0 before format 4.
   uint32_t nonce = 0;
   AttachmentList attachments{};
+  uint32_t template_id = 0;  // Positive for a clone.
+
+  bool is_template() const { return attributes.contains(kTemplateAttribute); }
 };
 
 // An extent whose volume does not exist is being freed (V2).
@@ -61,6 +64,9 @@ size_t get_encoded_size(const VolumeEntry& entry);
 size_t get_listed_readers_size(AttachmentList attachments);
 // The bytes that are left for further entries.
 size_t get_remaining_size(const VolumeTableBlock& entries);
+
+// The clones among `volumes` whose template is not among them. A consistent table has none (V14).
+std::vector<VolumeEntry> list_orphaned_clones(const std::vector<VolumeEntry>& volumes);
 
 // `index` counts from the start of a copy.
 Block encode_catalog_block(uint64_t index, uint64_t generation, const CatalogBlock& content);

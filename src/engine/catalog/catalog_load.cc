@@ -234,6 +234,10 @@ void CatalogStore::check_volume_table() {
     for (const VolumeEntry& entry : table_[table_index]) table_indexes_[entry.id] = table_index;
     remaining_sizes_.push_back(get_remaining_size(table_[table_index]));
   }
+  if (const std::vector<VolumeEntry> clones = list_orphaned_clones(list_volumes()); !clones.empty()) {
+    record_damage(fmt::format("the template {} of volume id {} is missing", clones[0].template_id, clones[0].id));
+    has_lost_volumes_ = true;
+  }
 }
 
 // Makes the owners unknown that contradict each other or the table.
@@ -300,13 +304,22 @@ Task<bool> CatalogStore::restore_catalog() {
   if (!co_await store_blocks({0})) co_return false;
 
   std::set<std::string> names;
-  for (const VolumeEntry& entry : list_volumes()) names.insert(entry.name);
+  std::set<uint32_t> template_ids;
+  for (const VolumeEntry& entry : list_volumes()) {
+    names.insert(entry.name);
+    template_ids.insert(entry.template_id);
+  }
   for (const auto [volume_id, extent_count] : extent_counts) {
     VolumeEntry entry{.id = volume_id,
                       .size = std::min(extent_count * layout_.get_extent_size(), layout_.get_capacity()),
                       .name = fmt::format("recovered-{}", volume_id)};
     while (names.contains(entry.name)) entry.name += '_';
+    if (template_ids.contains(volume_id)) entry.attributes.emplace(kTemplateAttribute, "");
     if (can_store_volume(entry) && !co_await store_volume(std::move(entry))) co_return false;
+  }
+  for (VolumeEntry& clone : list_orphaned_clones(list_volumes())) {
+    clone.template_id = 0;
+    if (!co_await store_volume(std::move(clone))) co_return false;
   }
   // The recovered volumes may have conflicting extents too.
   check_extent_map();

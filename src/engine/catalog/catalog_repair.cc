@@ -173,6 +173,7 @@ Task<Status> Catalog::restore_catalog() {
 Task<> Catalog::commit_restoration() {
   if (!co_await store_.restore_catalog()) co_return;
   load_volumes();
+  co_await update_templates();
   load_unowned_extents();
   totals_.is_damaged = false;
   services_.is_map_complete = true;

@@ -41,6 +41,22 @@ std::optional<size_t> CatalogStore::choose_table_block(const VolumeEntry& entry,
   return emptiest - remaining_sizes_.begin();
 }
 
+std::vector<size_t> CatalogStore::choose_table_blocks(const std::vector<VolumeEntry>& new_entries) const {
+  // Both copies of the header and of each changed block are in one request.
+  const size_t max_block_count = std::max<size_t>(layout_.max_request_block_count / 2, 2) - 1;
+  if (std::min(new_entries.size(), table_.size()) > max_block_count) return {};
+  std::vector<size_t> remaining_sizes = remaining_sizes_;
+  std::vector<size_t> table_indexes;
+  for (const VolumeEntry& entry : new_entries) {
+    const size_t size = get_encoded_size(entry);
+    const auto emptiest = std::ranges::max_element(remaining_sizes);
+    if (size + kTrimReserveSize > *emptiest) return {};
+    *emptiest -= size;
+    table_indexes.push_back(emptiest - remaining_sizes.begin());
+  }
+  return table_indexes;
+}
+
 bool CatalogStore::stays_in_intact_row(const VolumeEntry& entry) const {
   const size_t table_index = table_indexes_.at(entry.id);
   return choose_table_block(copy_trim_into(entry), kTrimReserveSize) == table_index &&
@@ -63,6 +79,24 @@ void CatalogStore::set_former_name_holders(std::vector<FormerNameHolder> holders
 
 Task<bool> CatalogStore::store_volume(VolumeEntry entry) {
   co_return co_await store_entry(copy_trim_into(std::move(entry)), kTrimReserveSize);
+}
+
+Task<bool> CatalogStore::add_volumes(std::vector<VolumeEntry> entries) {
+  const std::vector<size_t> table_indexes = choose_table_blocks(entries);
+  ECVOL_CHECK(!table_indexes.empty() && entries.front().id > header_.last_volume_id, entries.size());
+  header_.last_volume_id = entries.back().id;
+  is_header_changed_ = false;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    table_indexes_[entries[index].id] = table_indexes[index];
+    table_[table_indexes[index]].push_back(std::move(entries[index]));
+  }
+  std::vector<uint64_t> indexes;
+  for (const size_t table_index : std::set(table_indexes.begin(), table_indexes.end())) {
+    remaining_sizes_[table_index] = get_remaining_size(table_[table_index]);
+    indexes.push_back(1 + table_index);
+  }
+  indexes.push_back(0);
+  co_return co_await store_blocks(std::move(indexes));
 }
 
 Task<bool> CatalogStore::store_trim(uint32_t volume_id, StoredTrim trim) {

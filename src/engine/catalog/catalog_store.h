@@ -44,6 +44,8 @@ class CatalogStore {
   bool can_store_volume(const VolumeEntry& entry) const {
     return choose_table_block(copy_trim_into(entry), kTrimReserveSize).has_value();
   }
+  // Whether add_volumes() can store all `entries`, whose ids are new and ascending, in one request.
+  bool can_add_volumes(const std::vector<VolumeEntry>& entries) const { return !choose_table_blocks(entries).empty(); }
   // Whether `entry` fits its current block, in a row of which the load has neither omitted nor doubted anything.
   // store_volume() accepts such an entry despite damage.
   bool stays_in_intact_row(const VolumeEntry& entry) const;
@@ -54,6 +56,8 @@ class CatalogStore {
   // These commit in the order in which they start, and return false if the scope stops. A volume changes atomically.
   // store_volume() keeps the volume's trim. store_trim() also returns false if the table has no space.
   Task<bool> store_volume(VolumeEntry entry);
+  // Atomic for all `entries`.
+  Task<bool> add_volumes(std::vector<VolumeEntry> entries);
   Task<bool> store_trim(uint32_t volume_id, StoredTrim trim);
   Task<bool> erase_volume(uint32_t volume_id);
   // `extents` are sorted.
@@ -98,6 +102,8 @@ class CatalogStore {
   VolumeEntry copy_trim_into(VolumeEntry entry) const;
   Task<bool> store_entry(VolumeEntry entry, size_t reserve_size);
   std::optional<size_t> choose_table_block(const VolumeEntry& entry, size_t reserve_size) const;
+  // The table block for each of `new_entries`. Empty unless all fit.
+  std::vector<size_t> choose_table_blocks(const std::vector<VolumeEntry>& new_entries) const;
   // Returns the block indexes that have changed.
   std::vector<uint64_t> remove_from_table(uint32_t volume_id);
   Block encode_block(uint64_t index);

@@ -104,6 +104,7 @@ Task<> Checkpointer::build_version() {
     if (context_.scope.is_stopped()) co_return;
   }
   version.build_time = get_time();
+  version.checkpoint.feature_flags |= added_feature_flags_;
   version.checkpoint.id = {context_.term, sequence};
   version.checkpoint.lease_nanoseconds = context_.options.lease_duration.count();
   newest_ = std::make_shared<const Version>(std::move(version));

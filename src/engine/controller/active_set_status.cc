@@ -125,6 +125,8 @@ SetStatus ActiveSet::get_status() const {
     status.freeing_bytes = catalog_->get_totals().freeing_bytes;
     status.unerased_journal_bytes = space_.count_unerased_bytes();
     status.volume_count = catalog_->get_totals().volume_count;
+    status.template_count = catalog_->get_totals().template_count;
+    status.clone_count = catalog_->get_totals().clone_count;
   } else {
     // A member that is still connecting may be only slow.
     uint32_t lost_count = 0;

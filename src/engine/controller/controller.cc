@@ -435,6 +435,25 @@ Task<Status> Controller::delete_volume(std::string name) {
   });
 }
 
+Task<Status> Controller::freeze_volume(std::string name) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
+    return active->get_catalog().freeze_volume(name);
+  });
+}
+
+Task<Status> Controller::clone_volume(std::string template_name, std::vector<std::string> names,
+                                      VolumeAttributes attributes) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().clone_volume(template_name, names, attributes);
+  });
+}
+
+Task<Result<uint64_t>> Controller::flatten_volume(std::string name) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
+    return active->get_catalog().flatten_volume(name);
+  });
+}
+
 Task<Status> Controller::replace_disk(uint32_t index, std::string address, ReplaceOptions options) {
   return implementation_->run_operation(Implementation::Requirement::kMembership, [=](const ActivePointer& active) {
     return active->get_membership().get_commands().replace_disk(index, address, options);

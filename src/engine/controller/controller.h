@@ -61,8 +61,17 @@ class Controller {
   Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);
   // Refuses to shrink.
   Task<Status> resize_volume(std::string name, uint64_t size);
-  // Refuses while the volume is open or protected.
+  // Refuses while the volume is open, attached or protected, or has clones.
   Task<Status> delete_volume(std::string name);
+  // Makes the volume a template, whose content and size never change. Refuses a clone, and a volume that is open or
+  // attached. Succeeds for a template.
+  Task<Status> freeze_volume(std::string name);
+  // Creates all of the clones or none. Each has the template's content, and reserves its size.
+  Task<Status> clone_volume(std::string template_name, std::vector<std::string> names,
+                            VolumeAttributes attributes = {});
+  // Copies blocks of a clone's template for a quarter of the I/O timeout, and returns the bytes that remain for further
+  // calls. With 0, the volume has no template. Tenants keep using it meanwhile.
+  Task<Result<uint64_t>> flatten_volume(std::string name);
   // Gives up the damaged parts of the catalog. Extents whose volume's entry is lost become volumes "recovered-ID".
   Task<Status> restore_catalog();
 

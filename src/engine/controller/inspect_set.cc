@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "engine/catalog/catalog_format.h"
 #include "engine/controller/offline.h"
 #include "engine/controller/status_report.h"
 #include "engine/controller/stored_checksums.h"
@@ -186,6 +187,22 @@ Task<Status> load_marks(std::vector<OpenDisk>& members, const Checkpoint& checkp
                        checkpoint.state_log_length);
 }
 
+// Reads the first copy of the volume table, so no row may have a mismatch.
+Task<Status> check_clones(const Layout& layout, RowBuffer& buffer, CheckReport& report) {
+  std::vector<VolumeEntry> volumes;
+  for (uint64_t index = 1; index < layout.get_extent_map_block(); ++index) {
+    const auto [row, position] = layout.locate_block(index);
+    const Result<CodewordBuffers> blocks = co_await buffer.read_row(row);
+    if (!blocks.ok()) co_return blocks.status();
+    const std::optional<CatalogBlock> block =
+        decode_catalog_block(index, Block::copy_from((*blocks)[position]), layout);
+    if (block) std::ranges::copy(std::get<VolumeTableBlock>(*block), std::back_inserter(volumes));
+  }
+  report.clone_count = volumes.size() - std::ranges::count(volumes, 0, &VolumeEntry::template_id);
+  for (const VolumeEntry& clone : list_orphaned_clones(volumes)) report.orphaned_clones.push_back(clone.name);
+  co_return Status{};
+}
+
 // The superblocks of the same set at the addresses that `superblock` records, except those of its own disk.
 Task<std::vector<Superblock>> read_other_members(DiskConnector& connector, const Superblock& superblock) {
   std::vector<Task<Result<Superblock>>> probes;
@@ -240,6 +257,9 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
     }
     if (progress_handler) progress_handler(rows.end * kBlockSize, layout.get_row_count() * kBlockSize);
   }
+  CheckReport report = checker.get_report();
+  if ((checkpoint.feature_flags & kClonesFeatureFlag) != 0 && report.mismatched_row_count == 0)
+    ECVOL_CO_RETURN_IF_ERROR(co_await check_clones(layout, buffer, report));
   for (OpenDisk& member : *members) {
     const Result<Superblock> superblock = co_await member.disk.read_superblock();
     if (!superblock.ok()) co_return superblock.status();
@@ -248,7 +268,7 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
                            member.disk.get_address());
     }
   }
-  co_return checker.get_report();
+  co_return report;
 }
 
 Task<Result<DiskDescription>> examine_disk(DiskConnector& connector, std::string address) {

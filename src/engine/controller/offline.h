@@ -30,10 +30,13 @@ struct CheckReport {
   std::vector<uint64_t> corrupt_block_counts;  // By member: data blocks that fail their checksum.
   uint64_t unverified_row_count = 0;           // They have no checksums, so only their parity is compared.
   uint64_t bad_block_count = 0;                // Listed by the set, so they are compared with nothing.
+  uint64_t clone_count = 0;
+  std::vector<std::string> orphaned_clones;  // The catalog lacks their templates.
 };
 
-// Compares every row's parity with its data, and every data block that is not listed as bad with its checksum. It
-// writes nothing. Fails with kFailedPrecondition unless the set was stopped cleanly with every member in sync.
+// Compares every row's parity with its data, and every data block that is not listed as bad with its checksum, and
+// finds each clone's template. It writes nothing. Fails with kFailedPrecondition unless the set was stopped cleanly
+// with every member in sync.
 Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::string> addresses,
                                     ProgressHandler progress_handler);
 

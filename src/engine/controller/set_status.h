@@ -146,7 +146,9 @@ struct SetStatus {
   uint64_t freeing_bytes = 0;           // Of deleted volumes; added to free_bytes once it is zeroed.
   uint64_t unerased_journal_bytes = 0;  // At most this much of the reachable members' journals is still to be zeroed.
   uint64_t extent_bytes = 0;            // A volume reserves its size rounded up to a multiple of this.
-  uint64_t volume_count = 0;
+  uint64_t volume_count = 0;            // With the templates and the clones.
+  uint64_t template_count = 0;
+  uint64_t clone_count = 0;
   uint64_t destage_backlog_bytes = 0;
   uint64_t undestageable_bytes = 0;  // The part of the backlog that waits for damaged rows.
   uint64_t bad_block_count = 0;

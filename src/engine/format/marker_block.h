@@ -10,6 +10,7 @@ namespace ecvol {
 
 enum class MarkerKind : uint8_t {
   kPoison = 1,  // The operator has given the block up, so it reads as an error.
+  kZero = 2,    // It reads as zeros. A clone stores it, because its blocks of zeros stand for the template's (V12).
 };
 
 // The block depends on the set's secret, so no tenant can write it, and it is ordinary data at any other `address`.
@@ -19,6 +20,9 @@ std::optional<MarkerKind> decode_marker_block(const KeyedHash& hash, uint64_t ad
 
 inline bool is_poison_block(const KeyedHash& hash, uint64_t address, const uint8_t* block) {
   return decode_marker_block(hash, address, block) == MarkerKind::kPoison;
+}
+inline bool is_zero_marker(const KeyedHash& hash, uint64_t address, const uint8_t* block) {
+  return decode_marker_block(hash, address, block) == MarkerKind::kZero;
 }
 
 }  // namespace ecvol

@@ -132,9 +132,9 @@ Result<Superblock> decode_slot(Bytes slot) {
     return make_error(ErrorCode::kUnimplemented, "format version {} is unknown; this release reads versions 1 to {}",
                       header.format_version, kFormatVersion);
   }
-  if ((header.feature_flags & kIncompatibleFeatureMask) != 0) {
+  if ((header.feature_flags & kIncompatibleFeatureMask & ~kSupportedFeatureMask) != 0) {
     return make_error(ErrorCode::kUnimplemented, "feature flags {} are not supported by this release",
-                      describe_feature_flags(header.feature_flags));
+                      describe_feature_flags(header.feature_flags & ~kSupportedFeatureMask));
   }
   Superblock superblock{.stored_format_version = header.format_version};
   Decoder decoder(slot.subspan(sizeof(header), header.body_length), header.format_version);
@@ -154,6 +154,7 @@ Result<Superblock> decode_slot(Bytes slot) {
                       header.format_version);
   }
   if (header.format_version <= kLastPositionalVersion) derive_missing_fields(superblock);
+  superblock.checkpoint.feature_flags = header.feature_flags & kSupportedFeatureMask;
   return superblock;
 }
 
@@ -280,7 +281,7 @@ AlignedBuffer encode_superblock(const Superblock& superblock) {
   AlignedBuffer slot(round_up(sizeof(SlotHeader) + body.size(), kBlockSize));
   ECVOL_CHECK(slot.size() <= kSuperblockSlotSize, body.size());
   std::ranges::fill(slot.get_bytes(), 0);
-  SlotHeader header{kMagic, 0, static_cast<uint32_t>(body.size()), kFormatVersion, 0};
+  SlotHeader header{kMagic, 0, static_cast<uint32_t>(body.size()), kFormatVersion, superblock.checkpoint.feature_flags};
   std::memcpy(slot.data(), &header, sizeof(header));
   std::ranges::copy(body, slot.data() + sizeof(header));
   header.crc = compute_slot_crc(slot.get_bytes(), header.body_length);

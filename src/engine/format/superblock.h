@@ -19,8 +19,11 @@ namespace ecvol {
 // A release refuses a disk with an unknown flag of this mask. It ignores other unknown flags and does not write them
 // back, so the release that knows such a flag can tell that the flag's data was not maintained.
 inline constexpr uint32_t kIncompatibleFeatureMask = 0xffff;
-// By bit, the incompatible flags that are assigned. This release refuses them, and names them in its error.
+// By bit, the incompatible flags that are assigned. This release names those that it refuses in its error.
 inline constexpr std::array<std::string_view, 3> kFeatureNames = {"clones", "snapshots", "moves"};
+// Set before the first volume is frozen. The set may have templates, clones and zero markers.
+inline constexpr uint32_t kClonesFeatureFlag = 1;
+inline constexpr uint32_t kSupportedFeatureMask = kClonesFeatureFlag;
 inline constexpr size_t kMaxAddressLength = 255;
 inline constexpr size_t kMaxSpareCount = 8;
 inline constexpr size_t kMaxPreviousDiskCount = 8;
@@ -194,6 +197,7 @@ struct Checkpoint {
   std::vector<SwitchRecord> pending_switches{};  // At most one, until a checkpoint with it is known to be committed.
   // For a member with has_lost_fragments, either all such disks or none.
   std::vector<PreviousDiskRecord> previous_disks{};
+  uint32_t feature_flags = 0;  // Stored in the slot's header. No flag is ever cleared.
 
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.id);

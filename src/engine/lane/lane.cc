@@ -321,6 +321,19 @@ Task<std::optional<uint32_t>> Lane::find_block_entry(uint64_t address) {
   co_return checksums->entries[position];
 }
 
+// A block leaves the cache only after its destage has set its entry.
+bool Lane::is_block_known_zero(uint64_t address) const {
+  if (cache_.find_block(address) != nullptr) return false;
+  const auto [row, position] = context_.layout.locate_block(address);
+  const uint32_t member = context_.layout.get_member(row, position);
+  RowChecksums checksums;
+  // The entry of a bad block may describe another version.
+  return !array_.checksums.find_checksums(row, BitMask::make_single(position), {}, checksums) &&
+         checksums.check == RowCheck::kEntries && !checksums.is_unconverted && checksums.entries[position] == 0 &&
+         !array_.undetermined_rows.contains(row) && !array_.validity.has_mark(member, RowMark::kLost, row) &&
+         !array_.validity.has_mark(member, RowMark::kUnproven, row);
+}
+
 Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimePoint deadline) {
   const auto [row, position] = context_.layout.locate_block(address);
   const uint32_t member = context_.layout.get_member(row, position);

@@ -65,6 +65,8 @@ class Lane {
   Task<bool> is_block_given_up(uint64_t address);
   // The keyed checksum entry of the block's current content, without reading the block. Nothing if it is unknown.
   Task<std::optional<uint32_t>> find_block_entry(uint64_t address);
+  // Whether a cached checksum entry proves that the block is zero. False if only a read can tell.
+  bool is_block_known_zero(uint64_t address) const;
   // The merge cannot free the checksum log, without which the tails do not move (K7).
   bool is_merge_blocked() const { return !array_.checksums.get_blocking_rows().empty(); }
   // Whether a read of any lane, or the catalog's destage, waits for a row that the members cannot supply.

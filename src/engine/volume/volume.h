@@ -17,6 +17,8 @@ namespace ecvol {
 using VolumeAttributes = std::map<std::string, std::string>;
 // A volume that has this attribute cannot be deleted.
 inline constexpr char kProtectedAttribute[] = "protected";
+// A volume that has this attribute is frozen: its content and its size never change. Only the engine sets it.
+inline constexpr char kTemplateAttribute[] = "template";
 
 struct VolumeInfo {
   std::string name;
@@ -31,6 +33,8 @@ struct VolumeInfo {
   bool has_unknown_former_holders = false;  // The catalog's header, which lists them, is lost or outdated.
   // This volume's earlier names, each with a client that had opened it by that name.
   std::vector<std::pair<std::string, std::string>> retired_name_holders;
+  std::string template_name;  // Empty unless the volume is a clone whose template is listed.
+  uint32_t clone_count = 0;
 };
 
 // Changes the `attributes` or the `attachments` of its argument or removes holders from its two lists, or returns the
@@ -49,6 +53,7 @@ struct AllocationRun {
 //   kOutOfRange       the range ends after get_size()
 //   kInvalidArgument  a read or write is larger than the maximum request size
 //   kUnavailable      the I/O timeout expired. A write waits longer while other writes keep committing.
+//   kPermissionDenied a write to a template
 //   kDataLoss         the range has a bad block
 //   kAborted          the controller is no longer active. The handle stays unusable, and a server closes the client's
 //                     connection without a reply, so that the client repeats the request on the active controller.
@@ -61,7 +66,8 @@ class Volume {
   // The I/O timeout of these three includes `queue_duration`, for which the request has waited in the caller.
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration = {}) = 0;
   virtual Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration = {}) = 0;
-  // Serves TRIM too. `length` is unlimited. Extents that are zeroed whole become unallocated a moment later.
+  // Serves TRIM too. `length` is unlimited. Extents that are zeroed whole become unallocated a moment later,
+  // unless a template has data in them.
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration = {}) = 0;
   // Runs that cover the range exactly.
   virtual Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) = 0;

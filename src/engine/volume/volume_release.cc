@@ -51,7 +51,7 @@ void VolumeState::track_zeroed_extents(const WriteEntry& entry) {
   if (!entry.zeroed_blocks) return;
   const VolumeExtentRange extents = extent_map_.get_extents(entry.blocks);
   for (uint64_t index = extents.begin; index < extents.end; ++index) {
-    if (extent_map_.get_state(index) != ExtentMap::State::kMapped) continue;
+    if (extent_map_.get_state(index) != ExtentMap::State::kMapped || extent_map_.is_shared(index)) continue;
     const VolumeBlockRange extent_blocks = get_extent_blocks(index);
     const uint64_t begin = std::clamp(entry.zeroed_blocks->begin, extent_blocks.begin, extent_blocks.end);
     const uint64_t end = entry.is_overwritten ? begin : std::clamp(entry.zeroed_blocks->end, begin, extent_blocks.end);
@@ -105,7 +105,7 @@ Task<> VolumeState::scan_extent(uint64_t volume_extent, TimePoint end_time) {
     buffer.resize(blocks.get_count() * kBlockSize);
     // A lost write reads as zeros, and the release would zero the parity that holds it (K9).
     const Status status =
-        co_await read_part(blocks.begin * kBlockSize, buffer, context_.get_io_deadline(), /*is_rewritten=*/true);
+        co_await read_part(blocks.begin * kBlockSize, buffer, context_.get_io_deadline(), ReadMode::kRewrite);
     if (!is_unchanged() || !lane_.can_verify_blocks()) co_return;
     const uint64_t zero_count = status.ok() ? count_leading_zero_blocks(buffer) : 0;
     if (zero_count == blocks.get_count()) {

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/format/marker_block.h"
+
 namespace ecvol {
 namespace {
 
@@ -12,6 +14,11 @@ constexpr uint64_t kReadPartSize = 640 * kKiB;
 constexpr size_t kConcurrentReadPartCount = 2;
 // After a tenth of the timeout: with a slow network or disk, the round trips would otherwise exceed it.
 constexpr size_t kLateConcurrentReadPartCount = 12;
+
+struct BlockRead {
+  uint64_t block = 0;
+  std::optional<uint64_t> fallback_address;  // The template's block, which is read if the first one is zero (V12).
+};
 
 }  // namespace
 
@@ -45,8 +52,12 @@ Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_paylo
   }
   if (services_.is_map_complete) return {};
   const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
-  if (extent_map_.count_blocks(blocks, &BlockMapping::has_own_block) == blocks.get_count() &&
-      !trimmed_blocks_.overlaps(blocks) && !prepared_blocks_.overlaps(blocks))
+  // The template's unmapped extents may hold data too.
+  const auto is_known = [this](BlockMapping mapping) {
+    return mapping.own_address && (mapping.template_address || extent_map_.get_template() == nullptr);
+  };
+  if (extent_map_.count_blocks(blocks, is_known) == blocks.get_count() && !trimmed_blocks_.overlaps(blocks) &&
+      !prepared_blocks_.overlaps(blocks))
     return {};
   return make_error(ErrorCode::kDataLoss,
                     "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset,
@@ -104,7 +115,7 @@ Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer, Durat
   co_return Status{};
 }
 
-Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, bool is_rewritten) {
+Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, ReadMode mode) {
   const uint64_t end = offset + buffer.size();
   const auto copy_block = [&](uint64_t block, const Block& content) {
     const uint64_t begin = std::max(offset, block * kBlockSize);
@@ -117,21 +128,40 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
     --read_count;
     if (read_count == 0 && &read_count != &read_counts_.back()) changed_.notify_all();
   };
-  absl::InlinedVector<uint64_t, 4> blocks;
+  absl::InlinedVector<BlockRead, 4> reads;
   absl::InlinedVector<uint64_t, 4> addresses;
   for (uint64_t block = offset / kBlockSize; !buffer.empty() && block * kBlockSize < end; ++block) {
-    const BlockMapping mapping = extent_map_.find_block(block);
-    if (mapping.own_address && !trimmed_blocks_.overlaps({block, block + 1})) {
-      blocks.push_back(block);
-      addresses.push_back(*mapping.own_address);
+    auto [address, fallback_address] = extent_map_.find_block(block);
+    if (mode == ReadMode::kStored || block < copied_block_count_) fallback_address.reset();
+    if (fallback_address && (!address || lane_.is_block_known_zero(*address)))
+      address = std::exchange(fallback_address, std::nullopt);
+    if (address && !trimmed_blocks_.overlaps({block, block + 1})) {
+      reads.push_back({block, fallback_address});
+      addresses.push_back(*address);
     } else {
       copy_block(block, Block::get_zero_block());
     }
   }
-  const auto consume_block = [&](size_t index, const Block& content) { copy_block(blocks[index], content); };
-  Status status = co_await lane_.read_blocks(addresses, consume_block, deadline, is_rewritten);
-  if (absl::IsDataLoss(status)) co_return co_await confirm_error(status, deadline);
-  co_return status;
+  const auto consume_block = [&](size_t index, const Block& content) {
+    if (reads[index].fallback_address && is_all_zero(content.get_bytes())) return;
+    reads[index].fallback_address.reset();
+    const bool is_marker = mode != ReadMode::kStored && is_zero_marker(context_.hash, addresses[index], content.data());
+    copy_block(reads[index].block, is_marker ? Block::get_zero_block() : content);
+  };
+  // A second pass reads the template.
+  while (!addresses.empty()) {
+    Status status = co_await lane_.read_blocks(addresses, consume_block, deadline, mode != ReadMode::kTenant);
+    if (absl::IsDataLoss(status)) co_return co_await confirm_error(status, deadline);
+    if (!status.ok()) co_return status;
+    addresses.clear();
+    for (const BlockRead read : reads) {
+      if (!read.fallback_address) continue;
+      reads[addresses.size()] = {read.block, std::nullopt};
+      addresses.push_back(*read.fallback_address);
+    }
+    reads.resize(addresses.size());
+  }
+  co_return Status{};
 }
 
 Task<> VolumeState::wait_for_earlier_reads() {
@@ -157,22 +187,30 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t of
   co_return runs;
 }
 
-Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadline) {
+Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadline, bool is_shared_only) {
   using State = ExtentMap::State;
+  const VolumeExtentRange extents = extent_map_.get_extents(blocks);
+  const auto find_missing_extent = [&](uint64_t index) {
+    while (index < extents.end &&
+           (extent_map_.get_state(index) != State::kUnmapped || (is_shared_only && !extent_map_.is_shared(index)))) {
+      ++index;
+    }
+    return index;
+  };
   // The only free extents may be released ones, whose zeroing waits for earlier reads and the catalog's destage.
   const auto is_blocked = [&] { return are_writes_blocked() || (get_time() >= deadline && lane_.has_blocked_row()); };
   do {
     // The caller's entry keeps further releases off these extents.
     for (const State pending_state : {State::kReleasing, State::kAllocating}) {
-      const VolumeExtentRange extents = extent_map_.get_extents(blocks);
-      for (uint64_t index = extents.begin; pending_state == State::kAllocating && index < extents.end; ++index) {
-        if (extent_map_.get_state(index) == State::kUnmapped) context_.scope.get_tasks().spawn(allocate_extent(index));
+      for (uint64_t index = find_missing_extent(extents.begin);
+           pending_state == State::kAllocating && index < extents.end; index = find_missing_extent(index + 1)) {
+        context_.scope.get_tasks().spawn(allocate_extent(index));
       }
       const auto is_finished = [&] { return !extent_map_.has_state(blocks, pending_state); };
       if (!co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked))
         co_return context_.make_wait_error("the allocation of an extent");
     }
-    if (!extent_map_.has_state(blocks, State::kUnmapped)) co_return Status{};
+    if (find_missing_extent(extents.begin) == extents.end) co_return Status{};
     // An allocation fails while every released extent waits for an undetermined row (W4).
   } while (!services_.sessions.try_expire_request(deadline, get_time(), /*is_blocked=*/true) &&
            co_await context_.scope.sleep_for(context_.timeouts.expiry_check_interval));

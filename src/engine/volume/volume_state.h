@@ -58,12 +58,19 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Executor& get_executor() const { return lane_.get_executor(); }
   const Lane& get_lane() const { return lane_; }
   uint64_t get_size() const { return size_.load(); }
+  // Tenants' writes fail from now on. None is in progress.
+  void refuse_writes() { is_template_ = true; }
+  // For the clones of this template.
+  std::shared_ptr<const ExtentMap> share_extent_map() const { return {shared_from_this(), &extent_map_}; }
 
   SharedEntry& get_scope_entry() const { return lane_.get_scope_entry(); }
   void set_size(uint64_t size);
   // Before the first request.
   void load_mapping(uint32_t volume_extent, uint32_t extent) { extent_map_.map_extent(volume_extent, extent); }
-  // After load_mapping() and before the first request. Finishes a trim that an earlier controller has stored.
+  // Before the first request, after the restoration of the catalog, or with null when a flattening is committed.
+  void set_template(std::shared_ptr<const ExtentMap> map) { extent_map_.set_template(std::move(map)); }
+  // After set_template() and load_mapping(), and before the first request. Finishes a trim that an earlier controller
+  // has stored.
   void resume_trim(StoredTrim trim);
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration);
@@ -78,8 +85,20 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<> retire_volume();
   // Returns when the reads have ended that may hold the address of an extent that was released before the call.
   Task<> wait_for_earlier_reads();
+  // Returns when the array has all of the volume's blocks, and the tails have passed their records. Unless a tenant
+  // writes again, the extent map stays as it is.
+  Task<Status> wait_until_destaged(TimePoint deadline);
+  // Copies shared blocks into the clone until `end_time`, and returns the bytes of the template that remain. With 0, no
+  // read uses the template any more.
+  Task<Result<uint64_t>> copy_template_blocks(TimePoint end_time);
 
  private:
+  // Both of the last two compare blocks without a keyed entry with their parity (K9).
+  enum class ReadMode : uint8_t {
+    kTenant,
+    kRewrite,
+    kStored,  // The volume's own blocks, with their markers and without the template's.
+  };
   enum class WriteKind : uint8_t { kData, kZeros, kTrim };
   enum class TrimState : uint8_t { kSubmitted, kRefused, kPrepared, kAborted, kCommitted, kFinished };
   struct Trim {
@@ -92,6 +111,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     const uint8_t* data = nullptr;        // Null for zeros.
     std::optional<bool> is_stored_value;  // Set if the block is bad and gets one of its own values.
     bool is_padding = false;
+    bool is_template_copy = false;  // Each shared block that reads as the template's gets that content.
     std::optional<VolumeBlockRange>
         skipped_blocks{};              // The whole blocks of a trim, whose partial blocks this write zeroes.
     TimePoint deadline = kNoDeadline;  // Of the request, if it has waited before this write.
@@ -118,8 +138,11 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> confirm_authority(TimePoint deadline);
   // Returns `error`, unless it may rest on a size, a mapping or a bad block that another controller has changed.
   Task<Status> confirm_error(Status error, TimePoint deadline = kNoDeadline);
+  Task<Status> refuse_template_write() {
+    return confirm_error(absl::PermissionDeniedError("the volume is a template"));
+  }
   Task<Status> wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline);
-  Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, bool is_rewritten = false);
+  Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, ReadMode mode = ReadMode::kTenant);
 
   // The write is ordered before the entry at `position`.
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
@@ -136,10 +159,12 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
       return are_writes_blocked() || (is_trim_undecided_ && prepared_blocks_.overlaps(blocks));
     });
   }
-  Task<Status> map_extents(VolumeBlockRange blocks, TimePoint deadline);
+  // With `is_shared_only`, leaves the extents unmapped that have no shared block.
+  Task<Status> map_extents(VolumeBlockRange blocks, TimePoint deadline, bool is_shared_only = false);
   Task<> allocate_extent(uint32_t volume_extent);
   Task<Result<std::vector<BlockWrite>>> build_writes(uint64_t offset, uint64_t length, WriteSource source,
                                                      TimePoint deadline);
+  Task<Result<std::vector<BlockWrite>>> build_template_copies(VolumeBlockRange blocks, TimePoint deadline);
   Task<> resolve_failed_write(WriteEntries::iterator entry, std::shared_ptr<WriteRequest> request);
   // Reads of the entry's blocks wait while it is set (J8).
   void set_failed(WriteEntry& entry, bool is_failed);
@@ -163,7 +188,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // `deadline` applies to the first part, and each further part gets a full I/O timeout.
   Task<Status> journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline);
   Task<Status> trim_range(StoredTrim range, TimePoint deadline);
-  // Whether the bytes, which lie in one block, are zero.
+  // Whether the bytes, which lie in one block, are as a zero write leaves them.
   Task<Result<bool>> are_bytes_zero(uint64_t offset, uint64_t length, TimePoint deadline);
   // Both return the XOR of the checksum entries of the partial blocks. Only the first reads those blocks.
   Task<Result<uint32_t>> compute_partial_block_entries(StoredTrim trim, TimePoint deadline);
@@ -194,7 +219,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   ZeroingQueue& zeroing_queue_;
   const uint32_t id_;
   std::atomic<uint64_t> size_ = 0;
+  std::atomic<bool> is_template_ = false;
   ExtentMap extent_map_;
+  uint64_t copied_block_count_ = 0;  // The blocks below it read the same without the template (V15).
   ZeroedExtents zeroed_extents_;
   VolumeBlockRange trimmed_blocks_;   // As committed in the catalog.
   VolumeBlockRange prepared_blocks_;  // Those that an earlier term's prepared trim touches, until it is decided.

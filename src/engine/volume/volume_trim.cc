@@ -1,6 +1,7 @@
 // Zero writes. Whole extents are released in the catalog, and other blocks pass through the journal.
 #include <algorithm>
 
+#include "engine/format/marker_block.h"
 #include "engine/volume/volume_state.h"
 
 namespace ecvol {
@@ -17,6 +18,7 @@ std::vector<uint64_t> list_partial_blocks(const StoredTrim& trim) {
 }  // namespace
 
 Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) {
+  if (is_template_) co_return co_await refuse_template_write();
   if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
   const uint64_t end = offset + length;
   const StoredTrim trim{.blocks = {divide_rounding_up(offset, kBlockSize), end / kBlockSize},
@@ -53,8 +55,9 @@ Task<Status> VolumeState::check_trim_destage(StoredTrim trim, TimePoint deadline
   std::vector<BlockWrite> writes;
   for (const VolumeBlockRange blocks : {VolumeBlockRange{touched.begin, head_end}, {tail_begin, touched.end}}) {
     for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
-      const std::optional<uint64_t> address = extent_map_.find_block(block).own_address;
-      if (address && !released.overlaps({block, block + 1})) writes.push_back({*address, Block::get_zero_block()});
+      const auto [address, template_address] = extent_map_.find_block(block);
+      if (address && (template_address || !released.overlaps({block, block + 1})))
+        writes.push_back({*address, Block::get_zero_block()});
     }
   }
   co_return co_await lane_.check_destage(writes, deadline);
@@ -146,9 +149,16 @@ void VolumeState::resume_trim(StoredTrim trim) {
 }
 
 Task<Result<bool>> VolumeState::are_bytes_zero(uint64_t offset, uint64_t length, TimePoint deadline) {
-  std::vector<uint8_t> bytes(length);
-  ECVOL_CO_RETURN_IF_ERROR(co_await read_part(offset, bytes, deadline, /*is_rewritten=*/true));
-  co_return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+  if (length == 0) co_return true;
+  const uint64_t block = offset / kBlockSize;
+  const Block content = Block::allocate();
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await read_part(block * kBlockSize, {content.data(), kBlockSize}, deadline, ReadMode::kStored));
+  const auto [address, template_address] = extent_map_.find_block(block);
+  // No write leaves a shared block zero, so the decision never needs the template.
+  if (is_all_zero(content.get_bytes())) co_return !template_address;
+  co_return is_all_zero(content.get_bytes().subspan(offset % kBlockSize, length)) ||
+      (address && is_zero_marker(context_.hash, *address, content.data()));
 }
 
 Task<Result<uint32_t>> VolumeState::compute_partial_block_entries(StoredTrim trim, TimePoint deadline) {
@@ -156,7 +166,7 @@ Task<Result<uint32_t>> VolumeState::compute_partial_block_entries(StoredTrim tri
   const Block content = Block::allocate();
   for (const uint64_t block : list_partial_blocks(trim)) {
     ECVOL_CO_RETURN_IF_ERROR(
-        co_await read_part(block * kBlockSize, {content.data(), kBlockSize}, deadline, /*is_rewritten=*/true));
+        co_await read_part(block * kBlockSize, {content.data(), kBlockSize}, deadline, ReadMode::kStored));
     // The entry of a zero block is 0.
     if (const std::optional<uint64_t> address = extent_map_.find_block(block).own_address)
       entries ^= compute_entry(context_.hash, *address, content.data());
@@ -267,7 +277,8 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
     const VolumeExtentRange whole_extents = extent_map_.get_extents(get_whole_extent_blocks(entry->blocks));
     std::vector<uint64_t> mapped_extents;
     for (uint64_t index = whole_extents.begin; index < whole_extents.end; ++index) {
-      if (extent_map_.get_state(index) == ExtentMap::State::kMapped) mapped_extents.push_back(index);
+      if (extent_map_.get_state(index) == ExtentMap::State::kMapped && !extent_map_.is_shared(index))
+        mapped_extents.push_back(index);
     }
     co_await release_extents(std::move(mapped_extents));
     if ((co_await journal_zeros(entry->blocks, entry, kNoDeadline)).ok())
@@ -294,11 +305,12 @@ Task<> VolumeState::charge_dirty_zeros([[maybe_unused]] std::shared_ptr<VolumeSt
                                        std::shared_ptr<WriteRequest> request) {
   const uint64_t byte_count = request->writes.size() * kBlockSize;
   const uint64_t last_address = request->writes.back().address;
+  const Block last_block = request->writes.back().block;  // Zeros or a marker.
   services_.dirty_zero_bytes += byte_count;
   const auto is_dirty = [&] {
     const Block* const block = lane_.find_cached_block(last_address);
     return !request->is_finished() ||
-           (block != nullptr && block->is_zero_block() && !lane_.is_block_undestageable(last_address));
+           (block != nullptr && block->data() == last_block.data() && !lane_.is_block_undestageable(last_address));
   };
   // A cancelled request never finishes, and a row may wait for an absent disk.
   const TimePoint deadline = context_.get_io_deadline();

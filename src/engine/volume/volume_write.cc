@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/format/marker_block.h"
 #include "engine/volume/volume_state.h"
 
 namespace ecvol {
@@ -20,9 +21,20 @@ Task<> copy_payload(std::span<BlockWrite> writes, const uint8_t* data) {
   }
 }
 
+// Replaces the blocks of zeros among those at `shared_indexes`, which would read as the template's (V12).
+Task<> encode_zero_markers(const KeyedHash& hash, std::span<BlockWrite> writes, std::vector<size_t> shared_indexes) {
+  for (size_t count = 1; const size_t index : shared_indexes) {
+    BlockWrite& write = writes[index];
+    if (write.block.is_zero_block() || is_all_zero(write.block.get_bytes()))
+      write.block = encode_marker_block(hash, write.address, MarkerKind::kZero);
+    if (count++ % kCopyBlockCount == 0) co_await yield_execution();
+  }
+}
+
 }  // namespace
 
 Task<Status> VolumeState::write_bytes(uint64_t offset, Bytes data, Duration queue_duration) {
+  if (is_template_) return refuse_template_write();
   const TimePoint deadline = queue_duration == Duration() ? kNoDeadline : get_deadline(get_time(), queue_duration);
   return write_range(offset, data.size(), {.data = data.data(), .deadline = deadline}, entries_.end());
 }
@@ -51,8 +63,9 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   const TimePoint start_time = get_time();
   const TimePoint deadline = std::min(source.deadline, start_time + context_.options.io_timeout);
   const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(offset + length, kBlockSize)};
-  const bool reads_old_data = blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value();
-  const bool is_zeros = source.data == nullptr && !source.is_stored_value;
+  const bool reads_old_data =
+      blocks.get_count() * kBlockSize != length || source.is_stored_value.has_value() || source.is_template_copy;
+  const bool is_zeros = source.data == nullptr && !source.is_stored_value && !source.is_template_copy;
   const auto entry = insert_entry(position, blocks, is_zeros ? WriteKind::kZeros : WriteKind::kData);
   absl::Cleanup removal = [&] { remove_entry(entry); };
 
@@ -60,6 +73,13 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, reads_old_data, deadline));
   if (source.data != nullptr && extent_map_.count_blocks(blocks, &BlockMapping::has_own_block) != blocks.get_count())
     ECVOL_CO_RETURN_IF_ERROR(co_await map_extents(blocks, deadline));
+  if (source.data == nullptr && !source.is_stored_value && extent_map_.get_template() != nullptr) {
+    const VolumeBlockRange skipped = source.skipped_blocks.value_or(VolumeBlockRange{blocks.end, blocks.end});
+    for (const VolumeBlockRange part : {VolumeBlockRange{blocks.begin, skipped.begin}, {skipped.end, blocks.end}}) {
+      if (part.get_count() != 0)
+        ECVOL_CO_RETURN_IF_ERROR(co_await map_extents(part, deadline, /*is_shared_only=*/true));
+    }
+  }
   std::optional<ZeroingQueue::Ticket> ticket;
   const bool is_part_of_trim = position != entries_.end() && position->kind == WriteKind::kTrim;
   if (is_zeros && !skips_blocks &&
@@ -67,7 +87,9 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
           (is_part_of_trim ? 0 : kMaxUnqueuedZeroBlockCount)) {
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_zeroing_turn(ticket.emplace(zeroing_queue_, zeroing_round_), deadline));
   }
-  Result<std::vector<BlockWrite>> writes = co_await build_writes(offset, length, source, deadline);
+  Result<std::vector<BlockWrite>> writes =
+      co_await (source.is_template_copy ? build_template_copies(blocks, deadline)
+                                        : build_writes(offset, length, source, deadline));
   if (absl::IsDataLoss(writes.status())) co_return co_await confirm_error(writes.status(), deadline);
   if (!writes.ok()) co_return writes.status();
   if (writes->empty()) co_return co_await confirm_authority(deadline);
@@ -92,7 +114,9 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   }
   if (request->state == WriteRequest::State::kCommitted) {
     const TimePoint now = get_time();
-    if (is_zeros) entry->zeroed_blocks = {divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize};
+    // A padding block changes no content, and must not start a release in a template.
+    if (is_zeros && !source.is_padding)
+      entry->zeroed_blocks = {divide_rounding_up(offset, kBlockSize), (offset + length) / kBlockSize};
     if (skips_blocks) entry->zeroed_blocks->end = entry->zeroed_blocks->begin;
     (length <= kMaxSmallWriteSize ? latencies_.small_writes : latencies_.large_writes).record_latency(now - start_time);
     co_return Status{};
@@ -146,6 +170,7 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
     writes.push_back({*address, *std::move(block)});
     co_return writes;
   }
+  std::vector<size_t> shared_indexes;
   const uint64_t end = offset + length;
   const bool is_large = source.data != nullptr && length > kCopyBlockCount * kBlockSize;
   if (source.data != nullptr) writes.reserve(divide_rounding_up(end, kBlockSize) - offset / kBlockSize);
@@ -162,6 +187,7 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
       continue;
     }
     const uint64_t address = *mapping.own_address;
+    if (mapping.template_address) shared_indexes.push_back(writes.size());
     const uint64_t begin = std::max(offset, block * kBlockSize);
     const uint64_t byte_count = std::min(end, (block + 1) * kBlockSize) - begin;
     const uint8_t* const data =
@@ -174,7 +200,7 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
       context_.counters.partial_block_writes.add();
       const Block content = Block::allocate();
       ECVOL_CO_RETURN_IF_ERROR(
-          co_await read_part(block * kBlockSize, {content.data(), kBlockSize}, deadline, /*is_rewritten=*/true));
+          co_await read_part(block * kBlockSize, {content.data(), kBlockSize}, deadline, ReadMode::kRewrite));
       std::memcpy(content.data() + begin % kBlockSize, data, byte_count);
       writes.push_back({address, content});
     }
@@ -187,6 +213,7 @@ Task<Result<std::vector<BlockWrite>>> VolumeState::build_writes(uint64_t offset,
     co_await run_on(helper != nullptr ? helper->get_executor() : get_executor(),
                     copy_payload(whole_writes, source.data + (whole_offset - offset)));
   }
+  if (!shared_indexes.empty()) co_await encode_zero_markers(context_.hash, writes, std::move(shared_indexes));
   co_return writes;
 }
 

@@ -21,6 +21,7 @@ class ZeroedExtents {
   // A write may have stored data anywhere in `volume_extents`.
   void forget_zero_blocks(VolumeExtentRange volume_extents);
   void erase_extent(uint64_t volume_extent) { extents_.erase(volume_extent); }
+  void erase_all_extents() { extents_.clear(); }
   bool is_empty() const { return extents_.empty(); }
 
   // Also bounds the memory of the other extents.

@@ -30,5 +30,18 @@ TEST(MarkerBlockTest, EveryByteIsCompared) {
   }
 }
 
+TEST(MarkerBlockTest, ZeroMarkerNeedsItsAddressItsSetAndEveryByte) {
+  const KeyedHash hash = make_keyed_hash(1);
+  const Block block = encode_marker_block(hash, 7, MarkerKind::kZero);
+  EXPECT_EQ(decode_marker_block(hash, 7, block.data()), MarkerKind::kZero);
+  EXPECT_EQ(decode_marker_block(hash, 8, block.data()), std::nullopt);
+  EXPECT_EQ(decode_marker_block(make_keyed_hash(2), 7, block.data()), std::nullopt);
+  for (size_t offset = 0; offset < kBlockSize; ++offset) {
+    block.data()[offset] ^= 3;
+    ASSERT_EQ(decode_marker_block(hash, 7, block.data()), std::nullopt) << "offset=" << offset;
+    block.data()[offset] ^= 3;
+  }
+}
+
 }  // namespace
 }  // namespace ecvol

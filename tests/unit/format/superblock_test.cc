@@ -176,7 +176,7 @@ TEST_F(SuperblockTest, FallsBackToTheOtherSlotAfterAChangeOfAnyByte) {
 TEST_F(SuperblockTest, RefusesAnUnknownVersionFlagOrRequiredFieldInEitherSlot) {
   for (const auto& [slot, expected_text] :
        {std::pair{encode_slot(1, 6), "format version 6"}, std::pair{encode_slot(1, 1, 0x40), "feature flags 0x40"},
-        std::pair{encode_slot(1, 5, 0x3), "feature flags 0x3 (clones) (snapshots)"},
+        std::pair{encode_slot(1, 5, 0x3), "feature flags 0x2 (snapshots)"},
         std::pair{encode_slot_with_field(/*key=*/2 * 60 + 1), "field with tag 60"}}) {
     for (const auto& result : {decode_slots(slot, encode_slot(9)), decode_slots(encode_slot(8), slot)}) {
       EXPECT_EQ(result.status().code(), ErrorCode::kUnimplemented);
@@ -188,6 +188,12 @@ TEST_F(SuperblockTest, RefusesAnUnknownVersionFlagOrRequiredFieldInEitherSlot) {
 TEST_F(SuperblockTest, DropsAnUnknownIgnorableFieldOrCompatibleFlag) {
   for (const auto& slot : {encode_slot(4, kFormatVersion, 0x10000), encode_slot_with_field(/*key=*/2 * 60)})
     EXPECT_EQ(encode_value(decode_slots(slot).value()), encode_value(superblock));
+}
+
+TEST_F(SuperblockTest, KeepsTheClonesFlagInItsHeader) {
+  const Superblock decoded = decode_slots(encode_slot(4, kFormatVersion, 0x10001)).value();
+  EXPECT_EQ(decoded.checkpoint.feature_flags, kClonesFeatureFlag);
+  EXPECT_THAT(encode_superblock(decoded).get_bytes().subspan(20, 4), testing::ElementsAre(1, 0, 0, 0));
 }
 
 TEST_F(SuperblockTest, RefusesFieldsOutOfRange) {

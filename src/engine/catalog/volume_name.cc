@@ -1,0 +1,28 @@
+#include "engine/catalog/volume_name.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "engine/catalog/catalog_format.h"
+
+namespace ecvol {
+
+std::string quote_name(const std::string& name) {
+  return "'" + absl::CHexEscape(name.substr(0, 2 * kMaxVolumeNameLength)) + "'";
+}
+
+Status check_name(const std::string& name) {
+  const auto is_allowed = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
+  };
+  if (!name.empty() && name.size() <= kMaxVolumeNameLength && std::ranges::all_of(name, is_allowed) && name != "." &&
+      name != "..") {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "volume name {} is not 1 to {} letters, digits, '.', '_' and '-'",
+                    quote_name(name), kMaxVolumeNameLength);
+}
+
+}  // namespace ecvol
