@@ -18,6 +18,7 @@ ZERO_BLOCK = bytes(BLOCK_SIZE)
 DIRTY, REPAIRABLE, CONTRADICTED, UNPROVEN, UNREADABLE, INTACT, DISCARDED, RESTORABLE, LOST, POISONED = range(10)
 ERASE, INSERT, INSERT_DATA, OMISSION, INSERT_GROUPS = range(5)
 WHOLE, FIRST_PART, MIDDLE_PART, LAST_PART = range(4)
+POISON_MARKER, ZERO_MARKER = 1, 2
 SECTOR_SIZE = 512
 WITNESS_FLAG, DATA_FLAG, REWRITE_FLAG, BLOCK_WITNESS_COUNT = 16, 32, 128, 204
 CRC_TABLE = [reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82f63b78, range(8), byte) for byte in range(256)]
@@ -55,8 +56,9 @@ def read_superblock(image):
     for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
-            assert version in (1, 2, 3, 4, 5) and flags == 0
+            assert version in (1, 2, 3, 4, 5) and flags in (0, 1)
             superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length], version))
+            superblocks[-1].feature_flags = flags
             assert superblocks[-1].is_backup_copy in (None, offset >= BACKUP_OFFSET)
     return max(superblocks, key=lambda superblock: superblock.write_count)
 
@@ -214,13 +216,13 @@ def read_reader_host(reader):
 
 
 def read_extensions(reader):
-    """Reads the rest of a block of the volume table, and returns the writers and the readers' hosts by volume id."""
-    attachments = {}
+    """Reads the rest of a block of the volume table, and returns the extensions by volume id."""
+    extensions = {}
     while reader.tell() < len(reader.getvalue()) and (volume_id := reader.read_int()):
-        extension = reader.read_record("attachments", "reader_hosts", attachments=make_list_reader(read_attachment),
-                                       reader_hosts=make_list_reader(read_reader_host))
-        attachments[volume_id] = extension.attachments + extension.reader_hosts
-    return attachments
+        extensions[volume_id] = reader.read_record(
+            "attachments", "reader_hosts", "template_id", attachments=make_list_reader(read_attachment),
+            reader_hosts=make_list_reader(read_reader_host))
+    return extensions
 
 
 class SetReader:
@@ -380,11 +382,16 @@ class SetReader:
         blocks = {index: block for index, block in (blocks | self.intended_blocks[row]).items() if block}
         return blocks.get(position) or decode_data(blocks, self.state.data_count)[position]
 
-    def is_poison(self, address):
+    def is_marker(self, address, content, kind):
+        if not content.startswith(b"ECVLMARK"):
+            return False
         magic = int.from_bytes(b"ECVLMARK", "little")
-        words = [magic, 1] + [hash_integers(self.state.hash_secret, magic, 1, address, index)
-                              for index in range(2, BLOCK_SIZE // 8)]
-        return self.read_block(address) == struct.pack(f"<{len(words)}Q", *words)
+        words = [magic, kind] + [hash_integers(self.state.hash_secret, magic, kind, address, index)
+                                 for index in range(2, 4 if kind == ZERO_MARKER else BLOCK_SIZE // 8)]
+        return content == struct.pack(f"<{len(words)}Q", *words).ljust(BLOCK_SIZE, b"\0")
+
+    def is_poison(self, address):
+        return self.is_marker(address, self.read_block(address), POISON_MARKER)
 
     def read_catalog_block(self, index):
         """Returns whether the block has a block header, and its body."""
@@ -396,7 +403,7 @@ class SetReader:
         return True, block[28:]
 
     def read_volume_entries(self, index):
-        """Returns the id, size, name, attributes, trimmed blocks and attachments of each entry."""
+        """Returns the id, size, name, attributes, trimmed blocks and extension of each entry."""
         has_block_header, body = self.read_catalog_block(index)
         reader = FieldReader(body)
         entries = []
@@ -408,8 +415,8 @@ class SetReader:
             first_block, end_block, *partial_sizes = map(int, attributes.get(b"trim", b"0 0").split())
             assert not partial_sizes, "this reader does not decide a prepared trim"
             entries.append((*fields, attributes, range(first_block, end_block)))
-        attachments = read_extensions(reader) if has_block_header else {}
-        return [(*entry, attachments.get(entry[0], [])) for entry in entries]
+        extensions = read_extensions(reader) if has_block_header else {}
+        return [(*entry, extensions.get(entry[0], SimpleNamespace(template_id=0))) for entry in entries]
 
     def read_extent_owners(self, index):
         has_block_header, body = self.read_catalog_block(index)
@@ -424,13 +431,18 @@ class SetReader:
         owners = [owner for index in range(divide_rounding_up(state.extent_count, 512))
                   for owner in self.read_extent_owners(map_index + index)]
         extents = {owner: extent for extent, owner in enumerate(owners)}
-        volumes = {}
-        for table_index in range(1, map_index):
-            for volume_id, size, name, _, trimmed_blocks, _ in self.read_volume_entries(table_index):
-                if volume_id != 0:
-                    locations = (divmod(block, extent_block_count) for block in range(size // BLOCK_SIZE))
-                    volumes[name.decode()] = b"".join(
-                        self.read_block(extents[volume_id, index] * extent_block_count + block)
-                        if (volume_id, index) in extents and index * extent_block_count + block not in trimmed_blocks
-                        else ZERO_BLOCK for index, block in locations)
-        return volumes
+        entries = {entry[0]: entry for index in range(1, map_index) for entry in self.read_volume_entries(index)}
+
+        def read_volume_block(volume_id, block):
+            _, size, _, _, trimmed_blocks, extension = entries[volume_id]
+            if block * BLOCK_SIZE >= size or block in trimmed_blocks:
+                return ZERO_BLOCK
+            index, block_index = divmod(block, extent_block_count)
+            if (volume_id, index) in extents:
+                address = extents[volume_id, index] * extent_block_count + block_index
+                if (content := self.read_block(address)) != ZERO_BLOCK:
+                    return ZERO_BLOCK if self.is_marker(address, content, ZERO_MARKER) else content
+            return read_volume_block(extension.template_id, block) if extension.template_id else ZERO_BLOCK
+
+        return {name.decode(): b"".join(read_volume_block(volume_id, block) for block in range(size // BLOCK_SIZE))
+                for volume_id, size, name, *_ in entries.values() if volume_id != 0}

@@ -320,8 +320,8 @@ def test_documented_format_reads_attachments(start_cluster, start_agent, start_c
     _, expected, expected_reader = show_volume(cluster)["attachments"]
     cluster.run_verb("stop", "controller0")
     reader = SetReader(read_images(cluster)[:3])
-    manual, guest, reader_host = next(entry[-1] for index in itertools.count(1)
-                                      for entry in reader.read_volume_entries(index))
+    extension = next(entry[-1] for index in itertools.count(1) for entry in reader.read_volume_entries(index))
+    (manual, guest), [reader_host] = extension.attachments, extension.reader_hosts
     assert reader_host == (b"host1", guest.machine_id, guest.boot_id,
                            [(expected_reader["id"], guest.pid, guest.start_time, 1)])
     assert (manual.id, manual.state, manual.addresses) == ("vm1", 2, [b"192.0.2.1", b"::1"])

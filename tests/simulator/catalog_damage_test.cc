@@ -261,6 +261,50 @@ TEST(CatalogDamageTest, DifferentCopiesOfVersion1WithoutParityAreNotBelieved) {
   EXPECT_EQ(set.get_status().freeing_bytes, 0);
 }
 
+// The clone has overwritten a part of the first extent. The table then loses the entry of `source`.
+VolumeModel& clone_and_erase_template(CatalogSet& set, VolumeModel& source) {
+  set.require_ok(set.freeze_volume(source));
+  VolumeModel& clone = set.clone_volume(source, "clone");
+  set.require_ok(set.write_blocks(clone, 1));
+  set.stop_set();
+  auto table = set.decode_block<VolumeTableBlock>(kTableBlock);
+  std::erase_if(table, [&](const VolumeEntry& entry) { return entry.name == source.name; });
+  set.store_block(kTableBlock, encode_catalog_block(kTableBlock, 1000, table));
+  const Result<CheckReport> report =
+      set.get_scheduler().run_task(check_set(set.get_cluster().get_connector(), set.get_member_addresses(), nullptr));
+  EXPECT_EQ(report.value().orphaned_clones, std::vector<std::string>{"clone"});
+  set.verify_damage();
+  EXPECT_TRUE(absl::IsDataLoss(set.read_blocks(clone, 0)));
+  EXPECT_TRUE(absl::IsDataLoss(set.write_blocks(clone, 0)));
+  return clone;
+}
+
+TEST(CatalogDamageTest, CloneFailsUntilItsLostTemplateIsRecovered) {
+  CatalogSet set(3, 2, /*has_checksums=*/false);
+  set.start_set();
+  clone_and_erase_template(set, set.first);
+  set.restore_catalog();
+  set.first.name = "recovered-1";
+  set.verify_volumes();
+  EXPECT_TRUE(absl::IsFailedPrecondition(set.delete_volume(set.first)));
+  set.restart_controller();
+  EXPECT_TRUE(absl::IsPermissionDenied(set.write_blocks(set.first, 0)));
+  set.verify_set();
+}
+
+TEST(CatalogDamageTest, RestorationDetachesACloneWhoseLostTemplateHadNoExtent) {
+  CatalogSet set(3, 2, /*has_checksums=*/false);
+  set.start_set();
+  set.require_ok(set.call(set.get_controller().create_volume("empty", set.layout.get_extent_size())));
+  clone_and_erase_template(set, set.get_tenant().add_volume("empty", set.layout.get_extent_size()));
+  set.restore_catalog();
+  EXPECT_EQ(set.get_status().clone_count, 0);
+  set.verify_volumes();
+  set.restart_controller();
+  EXPECT_FALSE(set.get_status().is_catalog_damaged);
+  set.verify_set();
+}
+
 TEST(CatalogDamageTest, VolumesOfALostTableBlockAreRecoveredWithTheirData) {
   CatalogSet set(3, 2);
   Block block = set.get_block(set.get_home(set.locate_block(kTableBlock, 0)));
