@@ -244,7 +244,7 @@ def test_backup_is_complete_or_has_no_name(clusters, host, work_directory, fault
             host.run_commands(f"virsh start vm1 && back_up_changes {earlier_name} vdb")
 
 
-def test_snapshots_backups_and_clones(clusters, host):
+def test_snapshots_and_backups(host):
     assert send_request(host, "vdb", "write -P 1 0 4M")
     host.run_section("Snapshots")
     host.run_commands("back_up_changes data-monday vdb")
@@ -257,12 +257,23 @@ def test_snapshots_backups_and_clones(clusters, host):
     # QEMU stores the image's metadata and bitmaps when it ends.
     host.run_commands("virsh destroy vm1 --graceful")
     host.run_section("Revert to a snapshot")
-    host.run_section("Clones")
     host.run_commands("virsh start vm1")
     assert host.try_commands("back_up_changes data-wednesday vdb data-tuesday").returncode != 0
+    assert send_request(host, "vdb", "read -P 1 0 4M")
+
+
+def test_clone_is_flattened_under_its_guest_and_clones_survive_an_adoption(clusters, host, work_directory):
+    run_program("qemu-io", "--cmd=write -P 1 0 4M", work_directory / "debian.qcow2")
+    host.run_commands(SECTIONS["Create clones"].replace("2GiB", "16MiB"))
     for request in ("read -P 1 0 4M", "write -P 3 0 4k"):
         assert send_request(host, "vdd", request)
+    host.run_section("Flatten a clone")
+    for request in ("read -P 3 0 4k", "read -P 1 4k 4092k"):
+        assert send_request(host, "vdd", request)
     host.run_commands("virsh destroy vm1 --graceful")
+    host.run_commands('ecvol volume rename debian template && '
+                      'qemu-img create -f qcow2 -F raw -b "$(get_uri template)" header.qcow2 && '
+                      'create_image_volume clone1 32MiB header.qcow2')
 
     clusters[0].run_verb("stop", "controller")
     host.run_commands(f"ecvol adopt {' '.join(disk['uri'] for disk in clusters[0].disks[:6])}")
@@ -270,7 +281,8 @@ def test_snapshots_backups_and_clones(clusters, host):
     clusters[0].run_verb("restart", "controller")
     clusters[0].wait_for_state("healthy")
     host.run_section("Repair clones after `adopt`")
-    assert read_image(host, '-f qcow2 "$(get_uri clone1)"').rstrip(b"\0") == b"\3" * 4096 + b"\1" * (4 * MIB - 4096)
+    for image in ('-f qcow2 "$(get_uri clone1)"', '-f raw "$(get_uri web2)"'):
+        assert read_image(host, image).rstrip(b"\0") == b"\1" * 4 * MIB
 
 
 def test_encrypted_disk_stores_no_plain_text(host):

@@ -1,4 +1,4 @@
-"""VM hosts on one machine, which run the commands of docs/vm-hosts.md and docs/images.md. They need root.
+"""VM hosts on one machine, which run the commands of docs/vm-hosts.md, clones.md and images.md. They need root.
 
 Each is a libvirt session daemon in a mount namespace, where its agents and the shipped hook have their installed paths.
 """
@@ -29,8 +29,8 @@ DOMAIN = """<domain type='qemu'>
 
 
 def read_sections() -> dict[str, str]:
-    """Returns the commands of both pages by heading."""
-    text = "".join((REPOSITORY / "docs" / name).read_text() for name in ("vm-hosts.md", "images.md"))
+    """Returns the commands of those pages by heading."""
+    text = "".join((REPOSITORY / "docs" / name).read_text() for name in ("vm-hosts.md", "clones.md", "images.md"))
     parts = re.split(r"^## (.*)\n", text, flags=re.MULTILINE)
     return {heading: "".join(re.findall(r"```sh\n(.*?)```", body, re.DOTALL))
             for heading, body in zip(parts[1::2], parts[2::2])}
