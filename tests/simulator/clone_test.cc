@@ -235,21 +235,25 @@ TEST(FreezeTest, DestagesTheVolumeForOtherLanesAndForTheNextController) {
   }
 }
 
-TEST(FreezeTest, DestagesAWriteThatArrivesMeanwhile) {
-  CloneSet set(make_clone_options(/*destage_delay=*/10s));
-  set.set_delay_function(
-      [&](const OperationInfo& info) { return info.is_write() && set.is_in_volume_area(info) ? 40ms : 0ms; });
-  set.get_node().open_volumes.clear();
-  const auto result = set.start_operation(set.get_controller().freeze_volume("source"));
-  set.run_for(10ms);
-  set.require_ok(set.write_blocks(set.source, kTemplateHoleExtent * kCloneExtentBlockCount));
-  set.get_node().open_volumes.clear();
-  ASSERT_FALSE(result->has_value());
-  set.set_delay_function(nullptr);
-  set.wait_until([&](const SetStatus&) { return result->has_value(); });
-  ASSERT_EQ(*result, Status());
-  for (const char* name : {"first", "second", "third"}) set.clone_volume(set.source, name);
-  set.verify_volumes();
+TEST(FreezeTest, DestagesAWriteThatArrivesMeanwhileOrRefusesIt) {
+  std::set<ErrorCode> write_results;
+  for (Duration delay{}; !write_results.contains(ErrorCode::kPermissionDenied); delay += 1ms) {
+    CloneSet set(make_clone_options(/*destage_delay=*/10s));
+    // Some writes then fall between the destage and the end of its checkpoint.
+    set.set_delay_function([](const OperationInfo& info) {
+      return info.is_write() && info.first_block * kBlockSize < 2 * kSuperblockSlotSize ? 4ms : 0ms;
+    });
+    set.get_node().open_volumes.clear();
+    const auto result = set.start_operation(set.get_controller().freeze_volume("source"));
+    set.run_for(delay);
+    write_results.insert(set.write_blocks(set.source, 1).code());
+    set.get_node().open_volumes.clear();
+    set.wait_until([&](const SetStatus&) { return result->has_value(); });
+    ASSERT_EQ(*result, Status());
+    for (const char* name : {"first", "second", "third"}) set.clone_volume(set.source, name);
+    set.verify_volumes();
+  }
+  EXPECT_THAT(write_results, testing::ElementsAre(ErrorCode::kOk, ErrorCode::kPermissionDenied));
 }
 
 TEST(FreezeTest, EndsTheReleaseOfZeroedExtents) {
