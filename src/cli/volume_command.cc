@@ -51,6 +51,9 @@ std::string format_volume_list(const Json& response) {
                     volume.at("is_protected") ? "yes" : "no", hosts.empty() ? "-" : absl::StrJoin(hosts, ","),
                     volume.at("template").is_null() ? Json("-") : volume.at("template")});
   }
+  if (std::ranges::all_of(response, [](const Json& volume) { return volume.at("template").is_null(); })) {
+    for (auto& row : rows) row.pop_back();
+  }
   return format_table(rows);
 }
 

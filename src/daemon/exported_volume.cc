@@ -40,6 +40,11 @@ std::string ExportedVolume::get_name() const {
   return info_.name;
 }
 
+uint64_t ExportedVolume::get_size() const {
+  const std::lock_guard lock(mutex_);
+  return info_.size_bytes;
+}
+
 size_t ExportedVolume::count_connections() const {
   const std::lock_guard lock(mutex_);
   return grants_.size();

@@ -220,6 +220,8 @@ void add_volume_metrics(MetricSnapshot& metrics, const std::vector<std::shared_p
     metrics.add_sample(to_seconds(Duration(statistics.overloaded_nanoseconds.get_value())),
                        {{"volume", name}, {"cause", "overload"}});
   }
+  metrics.add_family("volume_size_bytes", "Size of the volume.");
+  for (const auto& [name, volume] : volumes) metrics.add_sample(volume->get_size(), {{"volume", name}});
   metrics.add_family("volume_connections", "Client connections.");
   for (const auto& [name, volume] : volumes) metrics.add_sample(volume->count_connections(), {{"volume", name}});
   metrics.add_family("volume_attachments", "Stored attachments.");

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 
 import nbd
 import pytest
@@ -92,9 +93,10 @@ def test_template_is_read_only_and_shown_with_its_clones(cluster, image_path):
     assert cluster.run_admin("volume", "list").stdout.split()[-1] == "bookworm"
     assert "with 1 clone" in cluster.run_admin("volume", "show", "bookworm").stdout
     assert "1 of 1 template" in cluster.run_admin("status").stdout
-    samples = [line.split() for line in fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1].splitlines()]
-    assert [words[-1] for words in samples if words[0].startswith(("ecvol_set_clones", "ecvol_set_templates"))] == [
-        "1", "1"]
+    metrics = fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1]
+    expected_values = {"set_clones": 1, "set_templates": 1, 'volume_size_bytes.*"bookworm"': 48 * MIB}
+    for pattern, expected_value in expected_values.items():
+        assert list(map(float, re.findall(rf"^ecvol_{pattern}.* (.*)", metrics, re.MULTILINE))) == [expected_value]
     assert "spaces" in cluster.run_admin("volume", "clone", "bookworm", "a,b", expected_status=2).stderr
 
 
