@@ -86,6 +86,10 @@ class Channels {
   // Reads and discards the block at `offset`, unless the member has a request or has answered one recently. That keeps
   // its latency estimate current while reads avoid it.
   void probe_latency(uint32_t member, uint64_t offset, TimePoint now);
+  // Any thread.
+  bool are_members_local() const {
+    return sessions_.local_slots.load().contains_all(sessions_.get_connected_members());
+  }
   // Any thread. The bytes that completed requests have read or written.
   uint64_t get_transferred_bytes() const { return transferred_bytes_.load(std::memory_order_relaxed); }
   // The time after which a request counts as late.
