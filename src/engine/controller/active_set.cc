@@ -25,8 +25,8 @@ std::vector<Executor*> get_large_write_executors(const ControllerExecutors& exec
 // mirrors continue that order.
 std::vector<Channels*> assign_home_writers(const Layout& layout, size_t lane_count,
                                            const std::vector<Channels*>& channels) {
-  // All lanes together cost about three times as much as all writers.
-  const size_t lane_cost = 3 * (layout.get_member_count() + 1);
+  // The intents of all lanes cost about half as much as all writers. The batches go to any thread.
+  const size_t lane_cost = layout.get_member_count() / 2;
   std::vector<size_t> costs(channels.size());
   for (size_t lane = 1; lane <= lane_count; ++lane) costs[lane % costs.size()] += lane_cost;
   std::vector<Channels*> assigned;
