@@ -23,7 +23,9 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "The set on a is degraded; further disk failures tolerated: 1"}
+            exp_annotations:
+              summary: "The set on a is degraded; further disk failures tolerated: 1"
+              runbook: /usr/share/doc/ecvol/docs/runbook.md#replace-a-disk
 
   - name: a standby is in order while its set has an active controller
     interval: 1m

@@ -30,6 +30,13 @@ def test_links_lead_to_existing_files_and_headings():
     assert broken_links == []
 
 
+def test_every_alert_names_a_section_of_the_runbook():
+    text = (REPOSITORY / "packaging/prometheus/alerts.yml").read_text()
+    anchors = re.findall(r"runbook: /usr/share/doc/ecvol/docs/runbook.md#(\S+)", text)
+    assert len(anchors) == text.count("- alert:") > 0
+    assert set(anchors) - list_anchors(REPOSITORY / "docs/runbook.md") == set()
+
+
 def test_readme_lists_every_page():
     text = PAGES[0].read_text()
     assert [page.name for page in PAGES[1:] if f"({page.relative_to(REPOSITORY)})" not in text] == []
