@@ -54,6 +54,22 @@ So that rule is at most a small part of the cause. The rebuild's guaranteed shar
 At c8e3a37, a whole rebuild of 128 GiB disks ran under the main load, across a kill of the controller and a restart of the replacement. It took 109 s, and no request failed. The longest reply took 2.3 s,
 and the read-back without two other members found no wrong block.
 
+## The slow start is not the pacer's search
+
+Single runs of the first 42 s on 32 AMD EPYC vCPUs, with a trace of the pacer's decisions, the uniform load and 6 + 4 + 8 threads on local drives:
+
+| Bed, writes/s | Setting | GB/s within the table | After it | What limits it |
+|---|---|---|---|---|
+| Local, 110,000 | | 0.76 in the first 3 s, then 0.70 to 0.80 | 1.17 to 1.39 | Mostly the tenants' latency |
+| Local, 150,000 | | 0.00, and 0.3 once the share is enforced | Not reached | The destage is behind even in the healthy set, and the pacer yields down to one row |
+| The same | A floor of 1.5 GB/s | 0.56 to 0.71 | 1.22 to 1.36 | The limit is at its maximum; writes take seconds |
+| Stand-in, 150,000 | | 0.12 to 0.32 | Not reached | The backlog, for 35 to 93% of each 3 s |
+| The same | A floor of 0.7 GB/s | 0.21 to 0.38 | Not reached | The limit is at its maximum |
+
+So the search ends within 3 s, and the rate doubles where the table ends, even with the limit at its maximum. From the code: each region has two copies, the older one's rows are `RowCheck::kUnused`, and
+`StreamedWindow` leaves every window with such a row to the general window. The compact stores also copy only the table's rows. The two causes were not measured separately.
+Not built: streaming an unused row whose checked blocks are zeros or pass their own CRC.
+
 ## A whole rebuild of 1.92 TB
 
 Four CPUs rebuilt 0.42 GB/s, so 7.68 TB would have taken five hours. This ran at 3aed74f instead:

@@ -61,7 +61,8 @@ class RebuildWatcher {
 // Short only when the end is near, so that a wait of hours costs little CPU.
 Duration choose_poll_interval(const SetStatus& status) {
   const bool is_end_distant = std::ranges::any_of(status.members, [&](const MemberStatus& member) {
-    return member.rebuild && (member.rebuild->eta_seconds > 5 || status.is_rebuild_paused || !member.is_reachable);
+    return member.rebuild &&
+           (member.rebuild->eta_seconds > 5 || status.pacer_limit == "paused" || !member.is_reachable);
   });
   return is_end_distant ? 50ms : 2ms;
 }

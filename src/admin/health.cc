@@ -22,6 +22,10 @@ bool is_out_of_sync(const MemberStatus& member) {
   return member.state != MemberState::kInSync;
 }
 
+bool has_rebuild(const MemberStatus& member) {
+  return member.rebuild.has_value();
+}
+
 std::string describe_state(const MemberStatus& member) {
   if (member.is_offline) return "is offline";
   if (member.state == MemberState::kFailed) return "has failed";
@@ -57,7 +61,7 @@ HealthReport assess_redundancy(const SetStatus& status) {
                         : fmt::format("Correct the fault of member {} ({}), which then catches up, or replace it",
                                       member->index, member->reason);
     report.command_arguments = fmt::format("disk replace {} NEW_DISK", member->index);
-  } else if (status.is_rebuild_paused) {
+  } else if (status.pacer_limit == "paused" && std::ranges::any_of(status.members, has_rebuild)) {
     report.code = "REBUILD_PAUSED";
     report.action = "Resume the rebuild";
     report.command_arguments = "rebuild resume";
@@ -214,6 +218,10 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
     warnings.push_back(
         make_warning("SPARE_UNUSABLE", fmt::format("spare {} is unusable: {}", spare.address, spare.reason),
                      "Correct its fault, or remove it and add another", "disk remove-spare " + spare.address));
+  }
+  if (status.pacer_limit == "paused") {
+    warnings.push_back(make_warning("REBUILD_PAUSED", "rebuilds and copies are paused",
+                                    "Resume them, or the next replacement of a disk waits", "rebuild resume"));
   }
   const auto is_syncing = [](const MemberStatus& member) {
     return is_out_of_sync(member) || !member.incoming_address.empty();

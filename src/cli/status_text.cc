@@ -31,7 +31,7 @@ std::string describe_pacer_limit(const SetStatus& status) {
 }
 
 std::string describe_rebuild_rate(const SetStatus& status, const MemberStatus& member) {
-  if (status.is_rebuild_paused) return "paused";
+  if (status.pacer_limit == "paused") return "paused";
   if (!member.is_reachable) return "waiting for the disk";
   if (member.rebuild->bytes_per_second == 0) return "no progress at present";
   return fmt::format("{}, {} remaining, {}", format_rate(member.rebuild->bytes_per_second),
@@ -129,7 +129,11 @@ std::string describe_scrub_progress(const ScrubStatus& scrub) {
 }
 
 std::string describe_redundancy(const SetStatus& status) {
-  if (status.tolerated_failure_count == 0) return "none: no further disk failure is tolerated";
+  if (status.tolerated_failure_count == 0) {
+    const std::chrono::seconds duration(static_cast<int64_t>(status.seconds_without_redundancy));
+    return "none: no further disk failure is tolerated" +
+           (duration != 0s ? fmt::format(" (for {})", format_duration(duration)) : "");
+  }
   std::string text = "tolerates " + format_count(status.tolerated_failure_count, "more disk failure");
   const auto is_unknown = [](const std::string& name) { return name.empty(); };
   if (!std::ranges::all_of(status.members, is_unknown, &MemberStatus::server))

@@ -72,6 +72,11 @@ void add_set_metrics(MetricSnapshot& metrics, const SetStatus& status) {
                      status.tolerated_server_failure_count);
   metrics.add_scalar("set_tolerated_rack_failures", "Further racks whose disks may fail.",
                      status.tolerated_rack_failure_count);
+  metrics.add_scalar("set_no_redundancy_duration_seconds",
+                     "For how long the set has had no redundancy; 0 if it has some.",
+                     status.seconds_without_redundancy);
+  metrics.add_scalar("set_no_redundancy_seconds_total", "Time without redundancy since the controller became active.",
+                     status.total_seconds_without_redundancy);
   metrics.add_scalar("set_capacity_bytes", "Capacity for volumes.", status.capacity_bytes);
   metrics.add_scalar("set_free_bytes", "Capacity that new volumes can reserve.", status.free_bytes);
   metrics.add_scalar("set_freeing_bytes", "Capacity of deleted volumes that is being zeroed.", status.freeing_bytes);

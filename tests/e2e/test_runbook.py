@@ -57,7 +57,7 @@ def test_accepting_data_loss_confines_it_to_listed_blocks(cluster):
         cluster.run_admin("disk", "offline", index, "--yes")
     write_pattern(damaged_uri, 2, MIB)
     wait_for_destage(cluster)
-    cluster.run_admin("rebuild", "pause")
+    cluster.run_admin("rebuild", "set", "--cap", "4KiB/s")
     for index in (0, 1):
         cluster.run_admin("disk", "online", index)
     cluster.run_verb("kill", "disk2")
@@ -66,7 +66,7 @@ def test_accepting_data_loss_confines_it_to_listed_blocks(cluster):
     replace_command = ["disk", "replace", 2, cluster.disks[6]["uri"]]
     assert "--accept-data-loss" in cluster.run_admin(*replace_command, expected_status=1).stderr
     cluster.run_admin(*replace_command, "--accept-data-loss")
-    cluster.run_admin("rebuild", "resume")
+    cluster.run_admin("rebuild", "set", "--cap", 0)
     cluster.run_admin("rebuild", "wait", "--timeout", 60)
     blocks = run_json(cluster, "bad-block", "list")
     assert blocks and all(block["volume_name"] == "damaged" and block["offset"] < MIB for block in blocks)

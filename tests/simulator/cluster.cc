@@ -29,7 +29,8 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
                      .lease_duration = 75ms,
                      .checkpoint_interval = 5ms,
                      .destage_delay = 5ms,
-                     .rebuild_window_size = 32 * kKiB}};
+                     .rebuild_window_size = 32 * kKiB,
+                     .is_pause_unconditional = true}};
 }
 
 Cluster::Cluster(ClusterOptions options)

@@ -87,11 +87,15 @@ class FormerDiskTest : public testing::TestWithParam<uint64_t> {
 INSTANTIATE_TEST_SUITE_P(Seeds, FormerDiskTest, testing::Range<uint64_t>(1, 3));
 
 TEST_P(FormerDiskTest, SetSurvivesAThirdFailureAfterTwoOriginalsHaveReturned) {
+  // Both rebuilds start together, so that neither ends before the originals return.
+  set_rebuild_paused(true);
   for (const uint32_t member : {1, 2}) {
     set_.require_ok(set_.call(get_controller().add_spare(cluster_.add_disk())));
     set_.remove_member(member);
   }
   write_scattered_blocks();
+  set_.wait_for_member_state(2, MemberState::kRebuilding);
+  set_rebuild_paused(false);
   wait_for_progress(2);
   set_rebuild_paused(true);
   write_scattered_blocks();

@@ -301,6 +301,37 @@ TEST(PacerTest, RebuildGetsItsShareAlthoughTheBacklogClearsBriefly) {
   EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
 }
 
+// The tenants' queues vary by more than the delay that the windows may add.
+class OverloadTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  // As a fraction of one disk's rate.
+  static double measure_rate(bool has_redundancy, double floor_fraction) {
+    constexpr double kDiskRate = 2e6;
+    SlowSet set({.bottleneck = Bottleneck::kEachDisk,
+                 .bytes_per_second = kDiskRate,
+                 .pacer = {.min_bytes_per_second = static_cast<uint64_t>(floor_fraction * kDiskRate)}},
+                GetParam());
+    set.start_clients(512, 0s, RequestType::kWrite);
+    if (!has_redundancy) set.remove_member(1);
+    set.run_for(2s);
+    set.start_rebuild();
+    set.run_for(5s);
+    const double rate = set.measure(8s).rebuild_rate / kDiskRate;
+    for (uint32_t index = 2; index < kMemberCount; ++index)
+      EXPECT_EQ(set.get_status().members[index].disconnect_count, 0) << "index=" << index;
+    return rate;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, OverloadTest, testing::Values(1, 2));
+
+TEST_P(OverloadTest, RebuildWithoutRedundancyKeepsAShare) {
+  EXPECT_GT(measure_rate(/*has_redundancy=*/false, 0), 0.15);
+}
+
+TEST_P(OverloadTest, FloorHolds) {
+  EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.15), 0.135);
+}
+
 TEST(PacerTest, ScrubHasNoGuaranteedShare) {
   SlowSet set({.bytes_per_second = 25e6});
   set.start_clients(1, 1ms, RequestType::kRead);
@@ -485,25 +516,6 @@ TEST(WorkerCostTest, DestageThreadGetsNoWindowWhileItIsSaturatedOrBehind) {
   EXPECT_LT(get_worker_cost(ThreadRole::kDestage, 0, 0.5, false), busy_rebuild);
   EXPECT_GT(get_worker_cost(ThreadRole::kDestage, 0, 0.95, false), busy_rebuild);
   EXPECT_GT(get_worker_cost(ThreadRole::kDestage, 0, 0, true), busy_rebuild);
-}
-
-// Rebuilds whose cursors are close share their windows instead.
-TEST(PacerTest, ConcurrentRebuildsTakeTurns) {
-  TestSet set(limit_rebuild_rate(make_cluster_options(3, 2), 2s));
-  set.create_full_volume();
-  const auto get_rebuilt_fraction = [&](uint32_t index) {
-    const auto rebuild = set.get_status().members[index].rebuild.value();
-    return static_cast<double>(rebuild.cursor_bytes) / rebuild.total_bytes;
-  };
-  for (const uint32_t index : {0, 1}) set.remove_member(index);
-  set.replace_member(0);
-  set.wait_until([&](const SetStatus&) { return get_rebuilt_fraction(0) > 0.3; });
-  set.replace_member(1);
-  const std::array initial_fractions = {get_rebuilt_fraction(0), get_rebuilt_fraction(1)};
-  set.run_for(2s);
-  for (const uint32_t index : {0, 1})
-    EXPECT_NEAR(get_rebuilt_fraction(index) - initial_fractions[index], 0.5, 0.15) << "index=" << index;
-  set.verify_set();
 }
 
 }  // namespace

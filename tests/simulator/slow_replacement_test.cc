@@ -19,7 +19,7 @@ TEST_P(SlowReplacementTest, OtherMemberIsRebuiltFirst) {
   set.require_ok(set.call(set.get_controller().set_rebuild_paused(!GetParam())));
   set.replace_member(0);
   if (GetParam()) {
-    set.wait_until([](const SetStatus& status) { return status.members[0].rebuild->cursor_bytes > kMiB; });
+    set.wait_until([](const SetStatus& status) { return status.members[0].rebuild->cursor_bytes > 256 * kKiB; });
     set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
   }
   set.replace_member(1).set_delay_function([&](const OperationInfo& operation) {

@@ -410,11 +410,16 @@ PacerInputs ActiveSet::read_pacer_inputs() const {
     if (std::ranges::count(bulk_channels_, &channels) == 0)
       inputs.tenant_disk_bytes += channels.get_transferred_bytes();
   }
+  for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
+    const SlotStatistics& statistics = sessions_.get_statistics(slot);
+    inputs.slot_bytes.push_back(statistics.read_bytes + statistics.written_bytes);
+  }
+  inputs.survivors = context_.layout.get_all_members() - membership_.get_lost_members();
   // A blocked merge gains nothing from a slower rebuild.
   inputs.is_checksum_log_nearly_full =
       array_.checksum_queue.is_log_nearly_full && array_.checksums.get_blocking_rows().empty();
   inputs.is_destage_behind = budget_.is_destage_behind(context_.options);
-  inputs.has_redundancy = membership_.get_lost_members().get_count() < context_.layout.parity_count;
+  inputs.has_redundancy = sessions_.has_redundancy();
   return inputs;
 }
 

@@ -117,7 +117,9 @@ SetStatus ActiveSet::get_status() const {
   if (array_.checksums.has_pending_discards()) status.checksums.state = ChecksumState::kRecomputing;
   if (array_.checksums.exists() && array_.checksums.is_loading()) status.checksums.state = ChecksumState::kLoading;
   status.bad_block_count = validity_.count_bad_blocks();
-  status.pacer_limit = status.is_rebuild_paused ? "paused" : pacer_.get_limit();
+  status.pacer_limit = view->is_rebuild_held ? "paused" : pacer_.get_limit();
+  status.seconds_without_redundancy = to_seconds(view->redundancy_timer.get_duration());
+  status.total_seconds_without_redundancy = to_seconds(view->redundancy_timer.get_total_duration());
   if (is_serving()) {
     if (status.state == SetState::kHealthy && walker_.has_decodable_damage()) status.state = SetState::kRebuilding;
     status.is_catalog_damaged = catalog_->get_totals().is_damaged;

@@ -141,6 +141,10 @@ struct SetStatus {
   // The same for whole servers and racks. The members for which none is known may be on any of them.
   uint32_t tolerated_server_failure_count = 0;
   uint32_t tolerated_rack_failure_count = 0;
+  // While p or more members are disconnected or out of sync: the present period, and all since the controller became
+  // active.
+  double seconds_without_redundancy = 0;
+  double total_seconds_without_redundancy = 0;
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   uint64_t freeing_bytes = 0;           // Of deleted volumes; added to free_bytes once it is zeroed.

@@ -86,6 +86,7 @@ Task<> Membership::supervise() {
     connector_.wake_attempts();
     report_outage();
     sessions_.update_switch_wait();
+    if (is_in_service_) redundancy_timer_.update_durations(sessions_.has_redundancy(), get_time());
     publish_view();
     const bool is_steady =
         get_lost_members().is_empty() && !table_.has_copy() && sessions_.get_members_with_connected_mirror().is_empty();
@@ -231,7 +232,7 @@ void Membership::handle_confirmation(uint32_t slot, CheckpointId id) {
       {.cursor = cursor,
        .is_rebuilt = cursor == layout_.get_row_count(),
        .dirty_row_count = validity_.count_marks(slot, RowMark::kDirty),
-       .is_blocked = !is_in_service_ || is_rebuild_paused() || sessions_.has_excess_loss(),
+       .is_blocked = !is_in_service_ || is_rebuild_held() || sessions_.has_excess_loss(),
        .has_refused_write = sessions_.get_activity(slot).write_refusal_time.load() >
                             get_time() - context_.timeouts.stable_session_duration});
   update_invalidatable_slots();
@@ -288,6 +289,8 @@ void Membership::report_finished_copies(const Checkpoint& previous) {
 
 std::shared_ptr<const MembershipView> Membership::make_view() const {
   const auto view = std::make_shared<MembershipView>(table_.state, committed_, table_.slots, spares_.get_problems());
+  view->redundancy_timer = redundancy_timer_;
+  view->is_rebuild_held = is_rebuild_held();
   // The status shows a switch until its end is committed.
   if (view->current.pending_switches.empty()) view->current.pending_switches = committed_.pending_switches;
   return view;

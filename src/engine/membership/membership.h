@@ -13,6 +13,7 @@
 #include "engine/membership/lag_monitor.h"
 #include "engine/membership/member_connector.h"
 #include "engine/membership/mirror_supervisor.h"
+#include "engine/membership/redundancy_timer.h"
 #include "engine/membership/spare_pool.h"
 
 namespace ecvol {
@@ -23,6 +24,8 @@ struct MembershipView {
   Checkpoint committed;
   std::vector<MemberTable::SlotEntry> slots;
   std::map<std::string, std::string> spare_problems;
+  RedundancyTimer redundancy_timer{};
+  bool is_rebuild_held = false;
 };
 
 // Belongs to the control thread, except for get_view().
@@ -50,7 +53,11 @@ class Membership {
   // The caller requests a checkpoint for its changes.
   ScrubRecord& get_scrub_record() { return table_.state.scrub; }
   ChecksumRecord& get_checksum_record() { return table_.state.checksums; }
-  bool is_rebuild_paused() const { return table_.state.is_rebuild_paused; }
+  // The operator's pause holds rebuilds and copies while the set has redundancy left, and no catch-up (R9).
+  bool is_rebuild_held() const {
+    return is_catch_up_held() || (table_.state.is_rebuild_paused && sessions_.has_redundancy());
+  }
+  bool is_catch_up_held() const { return table_.state.is_rebuild_paused && context_.options.is_pause_unconditional; }
   Task<Status> set_rebuild_paused(bool is_paused);
   Task<Status> record_clean_stop();
 
@@ -83,6 +90,7 @@ class Membership {
   SparePool spares_;
   LagMonitor lag_monitor_{context_, sessions_};
   DiskCommands commands_{table_};
+  RedundancyTimer redundancy_timer_;
 
   std::vector<MemberRecord> built_slots_ = table_.state.slots;  // Of the last build_checkpoint().
   Checkpoint committed_;

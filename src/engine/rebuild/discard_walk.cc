@@ -24,6 +24,15 @@ bool has_selected_unverifiable_row(const Array& array, const Walker::RowPredicat
          std::ranges::any_of(coverage.later_uncovered_rows, has_selected_row);
 }
 
+// The rewrite of a volume's rows may wait for the checksum log, so its window must fence no row of the table.
+void keep_rows_of_first_kind(const Array& array, std::vector<uint64_t>& rows) {
+  if (rows.empty() || !array.checksums.exists()) return;
+  const auto is_table_row = [&](uint64_t row) {
+    return array.checksums.get_geometry().find_table_row(array.context.layout, row).has_value();
+  };
+  rows.erase(std::ranges::find(rows, !is_table_row(rows.front()), is_table_row), rows.end());
+}
+
 // A block that only the operator's consent has restored needs its entry after a crash.
 Task<bool> wait_for_logged_entries(Array& array) {
   ChecksumQueue& queue = array.checksum_queue;
@@ -102,6 +111,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   });
   for (progress.next_row = first_row; is_successful;) {
     std::vector<uint64_t> rows = list_damaged_rows(progress.next_row, {RowMark::kLost, RowMark::kRepairable});
+    keep_rows_of_first_kind(array_, rows);
     progress.next_row = rows.empty() ? 0 : rows.back() + 1;
     std::erase_if(rows, [&](uint64_t row) { return !is_selected(row) || array_.undetermined_rows.contains(row); });
     if (rows.empty()) {

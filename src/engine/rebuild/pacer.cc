@@ -33,6 +33,10 @@ constexpr uint64_t kMinZeroWindowCount = 4;
 // The limit is split into two windows, so that reads overlap writes. Above this window size it is split among the
 // workers, because one thread processes a window. Smaller windows cost more in packets than in bytes.
 constexpr uint64_t kEfficientWindowSize = 128 * kKiB;
+// After each window, a deferred client waits for this multiple of its duration, and until the others have had this
+// multiple of its bytes. Its windows are smaller by the divisor, because the limit was not found on its disk.
+constexpr int kDeferralFactor = 32;
+constexpr uint64_t kDeferredWindowDivisor = 8;
 
 // The windows' queueing delay is at most the lease divided by this, and a quarter of that unless a guaranteed rate
 // needs more. The lease is renewed five times in its duration.
@@ -75,19 +79,22 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
       max_window_size_(context.options.rebuild_window_size),
       max_window_count_(worker_count * kWindowsPerWorker),
       read_inputs_(std::move(read_inputs)),
-      count_requests_(std::move(count_requests)) {
+      count_requests_(std::move(count_requests)),
+      slot_bytes_(context.layout.get_slot_count()),
+      recent_slot_bytes_(slot_bytes_.size()) {
   ECVOL_CHECK(max_window_size_ >= kBlockSize && max_window_size_ <= kMaxDiskTransferSize);
   context.scope.watch(changed_);
   context.scope.watch(started_);
 }
 
-uint64_t Pacer::get_window_row_count() const {
+uint64_t Pacer::get_window_row_count(bool is_deferred) const {
   const auto limit = static_cast<uint64_t>(in_flight_limit_);
   uint64_t size = std::max(std::min(limit / 2, kEfficientWindowSize), limit * kWindowsPerWorker / max_window_count_);
   // Under a low cap the jobs' turns stay short, so that a disk with short sessions makes progress in each.
   if (const auto cap = static_cast<double>(settings_.get_options().max_bytes_per_second); cap != 0)
     size = std::min(size, static_cast<uint64_t>(cap * to_seconds(context_.options.absence_timeout / 4)));
-  return std::min(std::bit_floor(std::max(size, kBlockSize)), max_window_size_) / kBlockSize;
+  size = std::min(std::bit_floor(size), max_window_size_) / (is_deferred ? kDeferredWindowDivisor : 1);
+  return std::max(size, kBlockSize) / kBlockSize;
 }
 
 bool Pacer::has_tenants() const {
@@ -121,11 +128,34 @@ bool Pacer::has_capacity(uint64_t byte_count) const {
           static_cast<double>(in_flight_bytes_) + static_cast<double>(byte_count) / 2 < in_flight_limit_);
 }
 
-Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, bool is_scrub,
+const Pacer::Client* Pacer::select_client() const {
+  const Client* early_client = nullptr;
+  for (const Client* client : waiting_clients_) {
+    if (!client->is_deferred()) return client;
+    if (client->window_count != 0) continue;
+    if (preferred_byte_count_ >= client->due_byte_count && get_time() >= client->due_time) return client;
+    if (early_client == nullptr) early_client = client;
+  }
+  return early_client;
+}
+
+Pacer::Permit Pacer::issue_permit(Client& client, uint64_t byte_count) {
+  const bool is_deferred = client.is_deferred();
+  // The limit was found on another client's disk.
+  if (std::exchange(client.was_deferred, is_deferred) && !is_deferred) restart_search();
+  if (!is_deferred) preferred_byte_count_ += get_charged_bytes(byte_count);
+  ++client.window_count;
+  ++window_count_;
+  zero_window_count_ += byte_count == 0 ? 1 : 0;
+  in_flight_bytes_ += byte_count;
+  interval_.max_in_flight_bytes = std::max(interval_.max_in_flight_bytes, in_flight_bytes_);
+  return {&client, byte_count, get_time(), is_deferred};
+}
+
+Task<std::optional<Pacer::Permit>> Pacer::start_window(Client& client, uint64_t byte_count,
                                                        std::function<bool()> is_cancelled) {
   if (!has_windows()) started_.notify_all();
-  const uint64_t call_index = call_count_++;
-  co_await served_.wait_until([&] { return served_count_ == call_index; });
+  const auto entry = waiting_clients_.insert(waiting_clients_.end(), &client);
   std::optional<Permit> permit;
   while (!permit && !context_.scope.is_stopped() && !is_cancelled()) {
     observe_requests();
@@ -133,7 +163,9 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, bool
     const TimePoint now = get_time();
     const uint64_t cap = settings_.get_options().max_bytes_per_second;
     const TimePoint turn_time = cap_turn_time_ + Duration(cap == 0 ? 0 : cap_byte_count_ * 1'000'000'000 / cap);
-    if (now < turn_time) {
+    if (select_client() != &client) {
+      co_await changed_.wait(ticket, now + kMinInterval);
+    } else if (now < turn_time) {
       interval_.was_capped = true;
       co_await sleep_until(std::min(turn_time, now + kMinInterval));
     } else if (!has_capacity(byte_count)) {
@@ -142,32 +174,38 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(uint64_t byte_count, bool
     } else {
       cap_turn_time_ = std::max(turn_time, now - kMaxCapCredit);
       cap_byte_count_ = byte_count;
-      ++window_count_;
-      zero_window_count_ += byte_count == 0 ? 1 : 0;
-      in_flight_bytes_ += byte_count;
-      interval_.max_in_flight_bytes = std::max(interval_.max_in_flight_bytes, in_flight_bytes_);
-      permit = {byte_count, now, is_scrub};
+      permit = issue_permit(client, byte_count);
     }
   }
-  ++served_count_;
-  served_.notify_all();
+  waiting_clients_.erase(entry);
+  if (!waiting_clients_.empty()) changed_.notify_all();
   co_return permit;
 }
 
-void Pacer::finish_window(const Permit& permit, bool has_transferred, Duration commit_duration) {
+void Pacer::finish_window(const Permit& permit, const WindowOutcome& outcome) {
+  Client& client = *permit.client;
   ECVOL_CHECK(window_count_ != 0 && in_flight_bytes_ >= permit.byte_count);
+  --client.window_count;
   --window_count_;
   zero_window_count_ -= permit.byte_count == 0 ? 1 : 0;
   in_flight_bytes_ -= permit.byte_count;
   changed_.notify_all();
-  if (!has_transferred || permit.byte_count == 0) return;
-  interval_.has_only_scrub &= permit.is_scrub;
+  const Duration duration = get_time() - permit.start_time - outcome.commit_duration;
+  if (permit.is_deferred) {
+    client.due_byte_count = preferred_byte_count_ + kDeferralFactor * get_charged_bytes(permit.byte_count);
+    client.due_time = get_time() + kDeferralFactor * duration;
+  }
+  if (!outcome.has_transferred || permit.byte_count == 0) return;
+  interval_.has_only_scrub &= client.is_scrub;
   interval_.completed_bytes += permit.byte_count;
+  if (permit.is_deferred) return;
   // The walker may have sized the window under an earlier limit.
   if (permit.start_time < sample_start_time_ || static_cast<double>(permit.byte_count) > in_flight_limit_) return;
   interval_.has_round_trip |= permit.start_time >= interval_.start_time;
   ++interval_.sample_count;
-  interval_.duration_sum += get_time() - permit.start_time - commit_duration;
+  interval_.duration_sum += duration;
+  interval_.write_duration_sum += outcome.write_duration;
+  interval_.targets = interval_.targets | client.targets;
 }
 
 void Pacer::set_in_flight_limit(double byte_count) {
@@ -183,6 +221,7 @@ void Pacer::restart_search() {
   base_duration_.reset();
   loaded_limit_.reset();
   recent_seconds_ = recent_window_bytes_ = recent_tenant_bytes_ = 0;
+  std::ranges::fill(recent_slot_bytes_, 0);
   limit_ = "disks";
 }
 
@@ -241,6 +280,12 @@ Pacer::Interval Pacer::end_interval() {
   is_checksum_log_nearly_full_ = inputs.is_checksum_log_nearly_full;
   has_redundancy_ = inputs.has_redundancy;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
+  survivors_ = inputs.survivors;
+  // A slot's count starts again when it gets another disk.
+  for (size_t slot = 0; slot < slot_bytes_.size(); ++slot) {
+    const uint64_t byte_count = inputs.slot_bytes[slot];
+    interval_.slot_bytes.push_back(byte_count - std::min(byte_count, std::exchange(slot_bytes_[slot], byte_count)));
+  }
   return std::exchange(interval_, {.start_time = now});
 }
 
@@ -256,6 +301,8 @@ Task<> Pacer::measure_baselines() {
   co_await wait_for_samples(kMinInterval);
   const Interval interval = end_interval();
   monitor_.add_to_baseline();
+  // The search has been restarted meanwhile.
+  if (is_slow_start_) co_return;
   if (interval.sample_count != 0) base_duration_ = interval.get_mean_duration();
   baseline_due_time_ = get_time() + kBaselinePeriodFactor * (get_time() - start_time);
   is_slow_start_ = was_slow_start;
@@ -320,10 +367,31 @@ void Pacer::update_share_deficit(Duration elapsed) {
   is_share_enforced_ = is_share_enforced_ ? share_deficit_ != Duration() : share_deficit_ == max_deficit;
 }
 
+// By Little's law, the windows have the same share of a disk's queue as of its traffic.
+Duration Pacer::estimate_own_delay(const Interval& interval) const {
+  const auto get_max_share = [this](BitMask slots) {
+    double share = 0;
+    for (const uint32_t slot : slots) {
+      // The slots' counts lag behind the other two.
+      const double tenant_bytes =
+          std::clamp(recent_slot_bytes_[slot] - recent_window_bytes_, 0.0, recent_tenant_bytes_);
+      share = std::max(share, recent_window_bytes_ / (recent_window_bytes_ + tenant_bytes));
+    }
+    return share;
+  };
+  const Duration write_duration = std::min(interval.write_duration_sum, interval.duration_sum);
+  return std::chrono::duration_cast<Duration>((write_duration * get_max_share(interval.targets) +
+                                               (interval.duration_sum - write_duration) * get_max_share(survivors_)) /
+                                              static_cast<double>(interval.sample_count));
+}
+
 void Pacer::adapt_limit(const Interval& interval) {
   recent_seconds_ = recent_seconds_ * kRecentWeight + to_seconds(get_time() - interval.start_time);
   recent_window_bytes_ = recent_window_bytes_ * kRecentWeight + static_cast<double>(interval.completed_bytes);
   recent_tenant_bytes_ = recent_tenant_bytes_ * kRecentWeight + static_cast<double>(interval.tenant_bytes);
+  for (size_t slot = 0; slot < recent_slot_bytes_.size(); ++slot)
+    recent_slot_bytes_[slot] =
+        recent_slot_bytes_[slot] * kRecentWeight + static_cast<double>(interval.slot_bytes[slot]);
   if (interval.sample_count == 0) {
     if (interval.was_capped) limit_ = "cap";
     return;
@@ -365,7 +433,10 @@ void Pacer::adapt_limit(const Interval& interval) {
   const double share_bytes =
       recent_tenant_bytes_ * share_ratio * (has_redundancy_ ? 1 : 2) / (context_.layout.data_count + 1);
   const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;
-  const double safe_factor = get_delay_factor(max_delay);
+  const double added_delay_safe_factor = get_delay_factor(max_delay);
+  // The tenants' own queues vary by more than `max_delay` in an overload, and a slower rebuild would not shorten them.
+  const double own_delay_factor = to_seconds(max_delay) / to_seconds(std::max(estimate_own_delay(interval), 1ns));
+  const double safe_factor = std::max(added_delay_safe_factor, own_delay_factor);
   // The sums and the durations lag behind the limit, so it approaches both bounds in steps.
   const double step_factor =
       std::min({std::max(std::sqrt(required_factor), kFastIncreaseFactor), std::sqrt(safe_factor), kMaxFactor});

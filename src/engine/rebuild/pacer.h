@@ -13,6 +13,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 #include <mutex>
 
 #include "engine/rebuild/latency_monitor.h"
@@ -42,7 +43,9 @@ class PacerSettings {
 // The counts are totals since any fixed time.
 struct PacerInputs {
   TenantLatencies latencies;
-  uint64_t tenant_disk_bytes = 0;  // Read from and written to the disks by everything except windows.
+  uint64_t tenant_disk_bytes = 0;    // Read from and written to the disks by everything except windows.
+  std::vector<uint64_t> slot_bytes;  // Read from and written to each slot, by windows too.
+  BitMask survivors;
   bool is_checksum_log_nearly_full = false;
   bool is_destage_behind = false;
   bool has_redundancy = true;
@@ -51,11 +54,33 @@ struct PacerInputs {
 // Belongs to the control thread, except for get_limit().
 class Pacer {
  public:
+  // A sequence of windows. It must outlive their permits.
+  struct Client {
+    bool is_scrub = false;
+    BitMask targets;
+    // While this holds, the client runs one window at a time, and gets a small share unless no other one waits.
+    std::function<bool()> is_deferred = [] { return false; };
+
+    // For the pacer.
+    bool was_deferred = false;
+    size_t window_count = 0;
+    // Its share allows the next window when `preferred_byte_count_` and the time have both reached these.
+    uint64_t due_byte_count = 0;
+    TimePoint due_time;
+  };
   // The permission to run one window.
   struct Permit {
+    Client* client = nullptr;
     uint64_t byte_count = 0;
     TimePoint start_time;
-    bool is_scrub = false;
+    bool is_deferred = false;
+  };
+  // The duration of a window that did not transfer its bytes is no measure of the queues, and neither is
+  // `commit_duration`.
+  struct WindowOutcome {
+    bool has_transferred = false;
+    Duration commit_duration{};
+    Duration write_duration{};  // On the slowest target.
   };
 
   // `count_requests` returns the number of samples in PacerInputs::latencies, at a small fraction of the cost.
@@ -65,14 +90,12 @@ class Pacer {
   Task<> run();
 
   // The most rows that the next window should read.
-  uint64_t get_window_row_count() const;
+  uint64_t get_window_row_count(bool is_deferred = false) const;
   // Waits until a window may read `byte_count` bytes from each member; zero is for a window that only writes zeros.
-  // Returns nothing, and uses no turn, if the scope stops or `is_cancelled` holds. Callers are served in order, so that
+  // Returns nothing, and uses no turn, if the scope stops or `is_cancelled` holds. Clients are served in order, so that
   // no rebuild, catch-up or scrub starves another.
-  Task<std::optional<Permit>> start_window(uint64_t byte_count, bool is_scrub, std::function<bool()> is_cancelled);
-  // The duration of a window that did not transfer its bytes is no measure of the queues, and neither is
-  // `commit_duration`.
-  void finish_window(const Permit& permit, bool has_transferred, Duration commit_duration = {});
+  Task<std::optional<Permit>> start_window(Client& client, uint64_t byte_count, std::function<bool()> is_cancelled);
+  void finish_window(const Permit& permit, const WindowOutcome& outcome);
   // A window has found undecodable rows decodable again. Tenants then wait for the repairs, and not behind them.
   void record_restored_rows() { restoration_time_ = get_time(); }
   WindowWorker& select_worker(std::span<const std::unique_ptr<WindowWorker>> workers) {
@@ -89,16 +112,23 @@ class Pacer {
     TimePoint start_time;
     uint64_t completed_bytes = 0;
     uint64_t tenant_bytes = 0;
+    std::vector<uint64_t> slot_bytes;
     uint64_t max_in_flight_bytes = 0;
-    uint64_t sample_count = 0;    // Completed windows that started under the present limit or a lower one.
-    Duration duration_sum{};      // Of those.
+    uint64_t sample_count = 0;  // Completed windows that started under the present limit or a lower one.
+    Duration duration_sum{};    // Of those.
+    Duration write_duration_sum{};
+    BitMask targets;
     bool has_round_trip = false;  // One of them started in the interval.
     bool was_limited = false;     // A window waited for the in-flight limit.
     bool was_capped = false;
     bool has_only_scrub = true;  // Of the completed windows.
   };
 
-  bool has_windows() const { return window_count_ != 0 || call_count_ != served_count_; }
+  bool has_windows() const { return window_count_ != 0 || !waiting_clients_.empty(); }
+  // Returns null if only deferred clients wait, and each has a window in flight.
+  const Client* select_client() const;
+  Permit issue_permit(Client& client, uint64_t byte_count);
+  uint64_t get_charged_bytes(uint64_t byte_count) const { return byte_count != 0 ? byte_count : max_window_size_; }
   bool has_capacity(uint64_t byte_count) const;
   bool has_tenants() const;
   // Whether a load has suddenly stopped, as it does between bursts.
@@ -113,6 +143,8 @@ class Pacer {
   Task<> measure_baselines();
   bool is_share_suspended() const;
   void update_share_deficit(Duration elapsed);
+  // The part of a window's duration for which the windows' own bytes occupy the disks.
+  Duration estimate_own_delay(const Interval& interval) const;
   void adapt_limit(const Interval& interval);
   // The factor for the in-flight limit that the tenants call for, and the name of the limit if it is below one.
   std::pair<double, const char*> get_tenant_factor(const Interval& interval) const;
@@ -124,8 +156,8 @@ class Pacer {
   const std::function<PacerInputs()> read_inputs_;
   const std::function<uint64_t()> count_requests_;
 
-  uint64_t call_count_ = 0;    // Of start_window().
-  uint64_t served_count_ = 0;  // The calls that have returned.
+  std::list<Client*> waiting_clients_;
+  uint64_t preferred_byte_count_ = 0;  // Of all windows that were not deferred.
   size_t window_count_ = 0;
   size_t zero_window_count_ = 0;
   uint64_t in_flight_bytes_ = 0;  // Like the limit, of one member.
@@ -146,7 +178,10 @@ class Pacer {
   Duration min_pause_duration_{};              // Many times the usual gap between requests.
   std::optional<double> loaded_limit_;         // While the load is paused: the limit for its return.
   uint64_t tenant_disk_bytes_ = 0;
+  std::vector<uint64_t> slot_bytes_;
+  BitMask survivors_;
   // Sums over the recent intervals, which decay together.
+  std::vector<double> recent_slot_bytes_;
   double recent_seconds_ = 0;
   double recent_window_bytes_ = 0;
   double recent_tenant_bytes_ = 0;
@@ -158,8 +193,7 @@ class Pacer {
   bool is_destage_behind_ = false;
   bool is_share_enforced_ = false;  // Despite a backlog, until `share_deficit_` is zero.
   std::atomic<const char*> limit_ = "disks";
-  Notifier served_;
-  Notifier changed_;  // A window has finished, or the limit has changed.
+  Notifier changed_;  // A window has started or finished, or the limit has changed.
   Notifier started_;
 };
 

@@ -23,7 +23,7 @@ std::optional<uint64_t> find_damaged_table_row(Array& array, uint64_t row) {
 
 uint64_t Walker::count_marked_rows(uint32_t slot) const {
   return validity_.count_marks(slot, RowMark::kRepairable) +
-         (membership_.is_rebuild_paused() ? 0 : validity_.count_marks(slot, RowMark::kDirty));
+         (membership_.is_catch_up_held() ? 0 : validity_.count_marks(slot, RowMark::kDirty));
 }
 
 bool Walker::has_marked_rows(uint32_t slot) const {
@@ -51,9 +51,9 @@ bool Walker::has_decodable_damage() const {
 std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row) const {
   const RowRange range{first_row, validity_.get_cursor(slot)};
   if (range.begin >= range.end) return {};
-  const size_t max_count = divide_rounding_up(pacer_.get_window_row_count(), 2);
+  const size_t max_count = divide_rounding_up(pacer_.get_window_row_count(get_assignment(slot).is_deferred), 2);
   std::vector<uint64_t> rows = validity_.list_marks(slot, RowMark::kRepairable, range, max_count);
-  if (!membership_.is_rebuild_paused()) {
+  if (!membership_.is_catch_up_held()) {
     std::ranges::copy(validity_.list_marks(slot, RowMark::kDirty, range, max_count), std::back_inserter(rows));
   }
   std::ranges::sort(rows);
@@ -113,7 +113,8 @@ Task<bool> Walker::zero_dirty_free_rows(WindowTarget target) {
     zero_sizer.add_sample(range.get_count(), window.duration);
     return has_progressed = true;
   });
-  for (RowRange run; !membership_.is_rebuild_paused();) {
+  pipeline.set_deferral_check(make_deferral_check(slot));
+  for (RowRange run; !membership_.is_catch_up_held();) {
     if (run.get_count() == 0) run = co_await find_dirty_free_rows(slot, run.end, zero_sizer.get_row_count());
     if (run.get_count() == 0 || !co_await pipeline.wait_for_turn(0)) break;
     const RowRange range{run.begin, std::min(run.end, run.begin + zero_sizer.get_row_count())};
@@ -161,6 +162,7 @@ Task<bool> Walker::repair_marked_rows(uint32_t slot) {
     // Catch-up goes on with the rows that it can decode (A5).
     return array_.sessions.get_session_id(slot) == target->session_id;
   });
+  pipeline.set_deferral_check(make_deferral_check(slot));
   for (std::vector<uint64_t> next_rows = list_marked_rows(slot, 0); !next_rows.empty();) {
     std::vector<uint64_t> rows;
     if (const std::optional<uint64_t> urgent_row = waiting.take_urgent_row()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <ranges>
 
 #include "engine/rebuild/rebuild_estimate.h"
 
@@ -11,16 +12,20 @@ namespace {
 
 constexpr Duration kRateInterval = 200ms;
 constexpr uint64_t kMaxReportedMismatchCount = 64;  // Beyond this, only each power of two gets an event.
-// A rebuild waits for one behind it if their distance is at most its own remaining rows divided by this. That delays
-// its end by at most this fraction, and saves a second read of the survivors.
-constexpr uint64_t kJoinDistanceDivisor = 4;
-// A target limits its rebuild if its writes take this many times as long as the rest of the windows' work.
-constexpr int kWriteBoundFactor = 7;
 
 std::vector<uint64_t> list_rows(RowRange range) {
   std::vector<uint64_t> rows(range.get_count());
   std::iota(rows.begin(), rows.end(), range.begin);
   return rows;
+}
+
+// A repair may hold a row until a hung read ends. The cursor passes that row, which becomes dirty (R7).
+void omit_fenced_rows(RowLocks& locks, std::unique_ptr<RowLocks::Fence>& fence, std::vector<uint64_t>& rows) {
+  const RowRange range = fence->get_range();
+  fence.reset();
+  locks.erase_fenced_rows(rows);
+  if (rows.empty()) rows = list_rows(range);
+  fence = std::make_unique<RowLocks::Fence>(locks, range, rows);
 }
 
 }  // namespace
@@ -35,7 +40,9 @@ Walker::Walker(Array& array, Membership& membership, Pacer& pacer, std::vector<s
       describe_row_(std::move(describe_row)),
       scrub_regions_(std::move(scrub_regions)),
       progress_(context_.layout.get_slot_count()),
-      progress_generations_(progress_.size(), UINT64_MAX) {
+      progress_generations_(progress_.size(), UINT64_MAX),
+      next_rows_(progress_.size()),
+      speeds_(progress_.size(), context_.options.absence_timeout / 2) {
   workers_ = std::move(workers);
   for (size_t slot = 0; slot < progress_.size(); ++slot) waiting_rows_.emplace_back(context_);
 }
@@ -45,11 +52,12 @@ void Walker::start() {
   Notifier& changed = array_.sessions.changed;
   for (uint32_t slot = 0; slot < progress_.size(); ++slot) {
     const auto can_start_rebuild = [this, slot] {
-      return can_advance_cursor(slot) && !advancing_slots_.contains(slot) && !should_yield_to_rebuild(slot) &&
-             !should_wait_for_rebuild(find_rebuild_group(slot), validity_.get_cursor(slot));
+      if (!can_advance_cursor(slot)) return false;
+      const BitMask group = get_assignment(slot).group;
+      return !group.is_empty() && (group & advancing_slots_).is_empty();
     };
     tasks.spawn(
-        run_passes(changed, can_start_rebuild, [this, slot] { return advance_cursors(find_rebuild_group(slot)); }));
+        run_passes(changed, can_start_rebuild, [this, slot] { return advance_cursors(get_assignment(slot).group); }));
     tasks.spawn(run_passes(
         array_.damage_marked, [this, slot] { return get_target(slot) && has_marked_rows(slot); },
         [this, slot] { return repair_marked_rows(slot); }));
@@ -84,7 +92,7 @@ Task<> Walker::follow_membership() {
 }
 
 bool Walker::can_advance_cursor(uint32_t slot) const {
-  return get_target(slot) && !membership_.is_rebuild_paused() &&
+  return get_target(slot) && !membership_.is_rebuild_held() &&
          validity_.get_cursor(slot) < context_.layout.get_row_count();
 }
 
@@ -118,63 +126,65 @@ uint64_t Walker::find_allocated_row(uint64_t first_row, uint64_t max_count) cons
   return row;
 }
 
-RowRange Walker::get_window_range(uint64_t first_row) const {
-  const uint64_t row_count = pacer_.get_window_row_count();
+RowRange Walker::get_window_range(uint64_t first_row, bool is_deferred) const {
+  const uint64_t row_count = pacer_.get_window_row_count(is_deferred);
   return {first_row, std::min(context_.layout.get_row_count(), (first_row / row_count + 1) * row_count)};
 }
 
-BitMask Walker::find_rebuild_group(uint32_t slot) const {
-  BitMask group = BitMask::make_single(slot);
-  for (const uint32_t member : find_other_rebuilds(group) - advancing_slots_) {
-    if (validity_.get_cursor(member) == validity_.get_cursor(slot)) group.insert(member);
+RepairAssignment Walker::get_assignment(uint32_t slot) const {
+  const uint64_t row_count = context_.layout.get_row_count();
+  const BitMask lost_members = membership_.get_lost_members();
+  const TimePoint now = get_time();
+  absl::InlinedVector<RepairJob, 4> jobs;
+  for (const uint32_t job_slot : array_.sessions.get_connected_slots()) {
+    const uint64_t dirty_row_count = validity_.count_marks(job_slot, RowMark::kDirty);
+    const bool has_rebuild = can_advance_cursor(job_slot);
+    if (!has_rebuild && (dirty_row_count == 0 || !has_marked_rows(job_slot))) continue;
+    const bool has_current_pass = progress_generations_[job_slot] == validity_.get_generation(job_slot);
+    const uint64_t next_row =
+        has_current_pass && advancing_slots_.contains(job_slot) ? next_rows_[job_slot] : validity_.get_cursor(job_slot);
+    const uint32_t member = validity_.get_member(job_slot);
+    jobs.push_back(
+        {.slot = job_slot,
+         .next_row = has_rebuild ? next_row : row_count,
+         .dirty_row_count = dirty_row_count,
+         .seconds_per_row = speeds_.get_seconds_per_row(has_current_pass ? std::optional(job_slot) : std::nullopt, now),
+         .restores_member = lost_members.contains(member),
+         .is_mirror = job_slot != member});
   }
-  return group;
+  return schedule_repair(jobs, row_count, slot);
 }
 
-// A mirror joins no group, because it can read the member that it writes.
-BitMask Walker::find_other_rebuilds(BitMask group) const {
-  BitMask members;
-  if (!context_.layout.get_all_members().contains_all(group)) return members;
-  for (const uint32_t member : context_.layout.get_all_members() - group) {
-    if (can_advance_cursor(member) && !should_yield_to_rebuild(member)) members.insert(member);
-  }
-  return members;
+std::function<bool()> Walker::make_deferral_check(uint32_t slot) const {
+  return [this, slot] { return get_assignment(slot).is_deferred; };
 }
 
-bool Walker::should_yield_to_rebuild(uint32_t slot) const {
-  if (!is_write_bound(slot)) return false;
-  for (const uint32_t member : context_.layout.get_all_members()) {
-    if (!is_write_bound(member) && can_advance_cursor(member)) return true;
+void Walker::record_speeds(const WindowPipeline::Window& window) {
+  for (const WindowTarget& target : window.job.targets) {
+    speeds_.add_window(target.slot, {.start_time = window.end_time - window.duration,
+                                     .end_time = window.end_time,
+                                     .row_count = window.rows.size(),
+                                     .write_time = Duration(*target.write_time),
+                                     .max_write_time = window.get_max_write_time(),
+                                     .is_deferred = window.is_deferred});
   }
-  return false;
-}
-
-bool Walker::is_write_bound(uint32_t slot) const {
-  return write_bound_slots_.contains(slot) && progress_generations_[slot] == validity_.get_generation(slot);
-}
-
-bool Walker::should_wait_for_rebuild(BitMask group, uint64_t row) const {
-  for (const uint32_t member : find_other_rebuilds(group)) {
-    const uint64_t cursor = validity_.get_cursor(member);
-    if (cursor <= row && row - cursor <= (context_.layout.get_row_count() - row) / kJoinDistanceDivisor) return true;
-  }
-  return false;
 }
 
 Task<bool> Walker::advance_cursors(BitMask group) {
   const uint64_t row_count = context_.layout.get_row_count();
-  const uint64_t first_row = validity_.get_cursor(*group.begin());
+  const uint32_t first_slot = *group.begin();
+  const uint64_t first_row = validity_.get_cursor(first_slot);
   WindowJob job;
-  std::deque<std::atomic<Duration::rep>> write_times;
   for (const uint32_t slot : group) {
-    std::optional<WindowTarget> target = get_target(slot);
+    const std::optional<WindowTarget> target = get_target(slot);
     if (!target) co_return false;
-    target->write_time = &write_times.emplace_back(0);
     job.targets.push_back(*target);
+    next_rows_[slot] = first_row;
+    speeds_.discard_sample(slot);
     const uint64_t generation = validity_.get_generation(slot);
     if (std::exchange(progress_generations_[slot], generation) == generation) continue;
     progress_[slot].decoded_bytes = 0;
-    write_bound_slots_.erase(slot);
+    speeds_.reset_slot(slot);
   }
   advancing_slots_ = advancing_slots_ | group;
   ZeroRangeSizer zero_sizer(context_.options, ZeroRangeSizer::Mode::kPipelined);
@@ -182,22 +192,9 @@ Task<bool> Walker::advance_cursors(BitMask group) {
   uint64_t rate_row = first_row;
   uint64_t bytes_per_second = 0;
   RebuildEstimate estimate(array_);
-  TimePoint sample_time = get_time();
-  Duration window_time{};
-  const auto sample_write_times = [&](const WindowPipeline::Window& window) {
-    if (!window.rows.empty()) window_time += window.duration;
-    if (window_time == Duration{} || get_time() - sample_time < context_.options.absence_timeout) return;
-    for (size_t index = 0; index < job.targets.size(); ++index) {
-      const Duration write_time(write_times[index].exchange(0));
-      write_bound_slots_.erase(job.targets[index].slot);
-      if (write_time > kWriteBoundFactor * (window_time - write_time))
-        write_bound_slots_.insert(job.targets[index].slot);
-    }
-    std::tie(sample_time, window_time) = std::pair(get_time(), Duration{});
-  };
   WindowPipeline pipeline(array_, pacer_, workers_, job, [&](const WindowPipeline::Window& window) {
     if (!complete_rebuild_window(job, window)) return false;
-    sample_write_times(window);
+    record_speeds(window);
     const RowRange range = window.fence->get_range();
     if (window.rows.empty()) zero_sizer.add_sample(range.get_count(), window.duration);
     const Duration elapsed = get_time() - rate_time;
@@ -214,19 +211,15 @@ Task<bool> Walker::advance_cursors(BitMask group) {
     if (elapsed >= kRateInterval) std::tie(rate_time, rate_row) = std::pair(get_time(), range.end);
     return true;
   });
+  pipeline.set_deferral_check(make_deferral_check(first_slot));
 
-  uint64_t row = first_row;
-  const auto must_yield = [&] {
-    return std::ranges::any_of(job.targets,
-                               [&](const WindowTarget& target) { return should_yield_to_rebuild(target.slot); });
-  };
-  while (row < row_count && !membership_.is_rebuild_paused() && !should_wait_for_rebuild(group, row) && !must_yield()) {
-    // A window ends at the cursor of a rebuild that waits for this one.
-    uint64_t end_row = row_count;
-    for (const uint32_t member : find_other_rebuilds(group) - advancing_slots_) {
-      if (validity_.get_cursor(member) > row) end_row = std::min(end_row, validity_.get_cursor(member));
-    }
-    const auto get_range = [&] { return RowRange{row, std::min(end_row, get_window_range(row).end)}; };
+  for (uint64_t row = first_row; row < row_count;) {
+    const RepairAssignment assignment = get_assignment(first_slot);
+    if (assignment.group != group) break;
+    const uint64_t end_row = assignment.end_row;
+    const auto get_range = [&] {
+      return RowRange{row, std::min(end_row, get_window_range(row, assignment.is_deferred).end)};
+    };
     const uint64_t free_end = std::min(end_row, find_allocated_row(row, zero_sizer.get_row_count()));
     const RowRange range = free_end >= get_range().end ? RowRange{row, free_end} : get_range();
     if (!co_await pipeline.wait_for_turn(range.end == free_end ? 0 : range.get_count() * kBlockSize)) break;
@@ -235,7 +228,9 @@ Task<bool> Walker::advance_cursors(BitMask group) {
     const bool is_free = find_allocated_row(row, range.get_count()) == range.end;
     if (!is_free && range.end > get_range().end) fence = std::make_unique<RowLocks::Fence>(array_.locks, get_range());
     row = fence->get_range().end;
+    for (const uint32_t slot : group) next_rows_[slot] = row;
     std::vector<uint64_t> rows = is_free ? std::vector<uint64_t>() : list_rows(fence->get_range());
+    if (!is_free && fence->is_behind_fence()) omit_fenced_rows(array_.locks, fence, rows);
     pipeline.add_window(std::move(fence), std::move(rows), row == end_row);
   }
   co_await pipeline.finish_windows();
@@ -243,7 +238,7 @@ Task<bool> Walker::advance_cursors(BitMask group) {
   for (const uint32_t slot : group) {
     if (validity_.get_cursor(slot) < row_count) progress_[slot].bytes_per_second = 0;
   }
-  co_return validity_.get_cursor(*group.begin()) != first_row;
+  co_return validity_.get_cursor(first_slot) != first_row;
 }
 
 // The rows that the window has not written become dirty, so that only they wait.
@@ -263,7 +258,8 @@ bool Walker::complete_rebuild_window(const WindowJob& job, const WindowPipeline:
     const uint32_t slot = job.targets[index].slot;
     std::vector<uint64_t> skipped_rows;
     if (!window.rows.empty())
-      std::ranges::set_difference(window.rows, result.written_rows[index], std::back_inserter(skipped_rows));
+      std::ranges::set_difference(std::views::iota(range.begin, range.end), result.written_rows[index],
+                                  std::back_inserter(skipped_rows));
     if (!validity_.complete_rebuild_window(slot, progress_generations_[slot], range, skipped_rows)) return false;
     if (!window.rows.empty()) validity_.defer_repair(slot, progress_generations_[slot], result.undecodable_rows[index]);
     const uint64_t written_count = range.get_count() - skipped_rows.size();

@@ -7,6 +7,8 @@
 
 #include "engine/membership/membership.h"
 #include "engine/rebuild/discard_progress.h"
+#include "engine/rebuild/rebuild_speeds.h"
+#include "engine/rebuild/repair_schedule.h"
 #include "engine/rebuild/waiting_rows.h"
 #include "engine/rebuild/window_pipeline.h"
 #include "engine/rebuild/zero_range_sizer.h"
@@ -70,14 +72,10 @@ class Walker {
   bool has_spare_member(RowRange rows, BitMask members) const;
   Task<> count_unreadable_blocks();
 
-  // A group is a set of slots with the same cursor, which one read of the survivors rebuilds.
-  BitMask find_rebuild_group(uint32_t slot) const;
-  BitMask find_other_rebuilds(BitMask group) const;
-  // Whether another rebuild is so close behind `row` that `group` stops there to join it.
-  bool should_wait_for_rebuild(BitMask group, uint64_t row) const;
-  // Whether the slot's disk limits its rebuild, so that it would slow down another one whose disk does not.
-  bool should_yield_to_rebuild(uint32_t slot) const;
-  bool is_write_bound(uint32_t slot) const;
+  RepairAssignment get_assignment(uint32_t slot) const;
+  // The function that tells the pacer whether the windows of `slot` yield to others.
+  std::function<bool()> make_deferral_check(uint32_t slot) const;
+  void record_speeds(const WindowPipeline::Window& window);
   Task<bool> advance_cursors(BitMask group);
   bool complete_rebuild_window(const WindowJob& job, const WindowPipeline::Window& window);
 
@@ -118,7 +116,7 @@ class Walker {
   bool can_advance_cursor(uint32_t slot) const;
   // The end of the unallocated rows that start at `first_row`, at most `max_count` rows further.
   uint64_t find_allocated_row(uint64_t first_row, uint64_t max_count) const;
-  RowRange get_window_range(uint64_t first_row) const;
+  RowRange get_window_range(uint64_t first_row, bool is_deferred = false) const;
 
   Array& array_;
   Context& context_;
@@ -131,7 +129,8 @@ class Walker {
   std::vector<RebuildProgress> progress_;
   std::vector<uint64_t> progress_generations_;  // Of each slot, when its last pass of the rebuild began.
   BitMask advancing_slots_;
-  BitMask write_bound_slots_;             // Their writes took most of the time of their last windows.
+  std::vector<uint64_t> next_rows_;  // Of each advancing slot, the end of its last window.
+  RebuildSpeeds speeds_;
   std::deque<WaitingRows> waiting_rows_;  // By slot.
   bool has_unverified_losses_ = true;     // A session has changed since verify_lost_rows() started.
   std::atomic<uint64_t> unreadable_block_count_ = 0;

@@ -7,6 +7,12 @@ namespace {
 constexpr size_t kMaxFencedWindowCount = 512;
 }  // namespace
 
+Duration WindowPipeline::Window::get_max_write_time() const {
+  Duration max_time{};
+  for (const std::atomic<Duration::rep>& write_time : write_times) max_time = std::max(max_time, Duration(write_time));
+  return max_time;
+}
+
 WindowPipeline::WindowPipeline(Array& array, Pacer& pacer, std::span<const std::unique_ptr<WindowWorker>> workers,
                                WindowJob job, CompletionHandler completion_handler)
     : array_(array),
@@ -14,11 +20,13 @@ WindowPipeline::WindowPipeline(Array& array, Pacer& pacer, std::span<const std::
       workers_(workers),
       job_(std::move(job)),
       completion_handler_(std::move(completion_handler)) {
+  client_.is_scrub = job_.is_scrub;
+  for (const WindowTarget& target : job_.targets) client_.targets.insert(target.slot);
   if (!job_.is_repair) tasks_.spawn(complete_windows());
 }
 
 void WindowPipeline::release_permit() {
-  if (permit_) pacer_.finish_window(*std::exchange(permit_, std::nullopt), /*has_transferred=*/false);
+  if (permit_) pacer_.finish_window(*std::exchange(permit_, std::nullopt), {});
 }
 
 Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
@@ -30,7 +38,7 @@ Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
              return array_.sessions.get_session_id(target.slot) != target.session_id;
            });
   };
-  if (!is_cancelled()) permit_ = co_await pacer_.start_window(byte_count, job_.is_scrub, is_cancelled);
+  if (!is_cancelled()) permit_ = co_await pacer_.start_window(client_, byte_count, is_cancelled);
   co_return permit_.has_value();
 }
 
@@ -49,17 +57,25 @@ void WindowPipeline::add_window(std::unique_ptr<RowLocks::Fence> fence, std::vec
 Task<> WindowPipeline::process_window(std::list<Window>::iterator entry, std::optional<Pacer::Permit> permit) {
   const TimePoint start_time = get_time();
   Window& window = *entry;
+  window.is_deferred = permit && permit->is_deferred;
+  window.job = job_;
+  window.write_times = std::vector<std::atomic<Duration::rep>>(job_.targets.size());
+  for (size_t index = 0; index < job_.targets.size(); ++index)
+    window.job.targets[index].write_time = &window.write_times[index];
   WindowWorker& worker = pacer_.select_worker(workers_);
   ++worker.window_count;
   Task<WindowResult> task = window.rows.empty() ? worker.zero_range(*window.fence, job_.targets)
-                                                : worker.process_rows(*window.fence, window.rows, job_);
+                                                : worker.process_rows(*window.fence, window.rows, window.job);
   window.result = co_await run_on(worker.get_executor(), std::move(task));
   window.end_time = get_time();
   window.duration = window.end_time - start_time;
   --worker.window_count;
-  if (permit)
-    pacer_.finish_window(*permit, window.result.decoded_row_count + window.result.discarded_row_count != 0,
-                         window.result.commit_duration);
+  if (permit) {
+    pacer_.finish_window(*permit,
+                         {.has_transferred = window.result.decoded_row_count + window.result.discarded_row_count != 0,
+                          .commit_duration = window.result.commit_duration,
+                          .write_duration = window.get_max_write_time()});
+  }
   const bool has_written =
       window.rows.empty() || !std::ranges::all_of(window.result.written_rows, &std::vector<uint64_t>::empty);
   if (has_written && window.result.is_successful) {
@@ -92,12 +108,10 @@ Task<> WindowPipeline::complete_window(std::list<Window>::iterator entry) {
 void WindowPipeline::abandon_waiting_windows() {
   if (job_.targets.empty() || windows_.empty() || windows_.front().is_processed) return;
   const auto delays_destage = [this](const Window& window) {
-    return window.is_processed && get_time() - window.end_time >= array_.context.options.absence_timeout / 4 &&
+    return window.is_processed && get_time() - window.end_time >= array_.context.timeouts.redundant_read_timeout &&
            window.fence->has_delayed_destage();
   };
-  // The wait for a repair's fence ends with one window.
-  is_stalled_ =
-      is_stalled_ || (!windows_.front().fence->is_behind_fence() && std::ranges::any_of(windows_, delays_destage));
+  is_stalled_ = is_stalled_ || std::ranges::any_of(windows_, delays_destage);
   for (Window& window : windows_) {
     if (!is_stalled_ || !window.is_processed) continue;
     window.result.is_successful = false;

@@ -14,9 +14,14 @@ namespace ecvol {
 class WindowPipeline {
  public:
   struct Window {
+    Duration get_max_write_time() const;
+
     std::unique_ptr<RowLocks::Fence> fence;
     std::vector<uint64_t> rows;  // Empty if the whole fenced range is to be zeroed.
     bool is_last = false;
+    bool is_deferred = false;
+    WindowJob job;  // The pipeline's, with targets that point to `write_times`.
+    std::vector<std::atomic<Duration::rep>> write_times;
     WindowResult result;
     Duration duration{};
     TimePoint end_time;
@@ -29,6 +34,7 @@ class WindowPipeline {
   WindowPipeline(Array& array, Pacer& pacer, std::span<const std::unique_ptr<WindowWorker>> workers, WindowJob job,
                  CompletionHandler completion_handler);
 
+  void set_deferral_check(std::function<bool()> is_deferred) { client_.is_deferred = std::move(is_deferred); }
   // Waits for the pacer. Unless it returns false, the caller may call add_window() without suspending.
   Task<bool> wait_for_turn(uint64_t byte_count);
   // The same, for a window that follows all earlier ones of this pipeline. It takes nothing of the pacer's limit, and
@@ -51,6 +57,7 @@ class WindowPipeline {
   const std::span<const std::unique_ptr<WindowWorker>> workers_;
   const WindowJob job_;
   const CompletionHandler completion_handler_;
+  Pacer::Client client_;
   std::optional<Pacer::Permit> permit_;  // From wait_for_turn() to add_window().
   std::list<Window> windows_;
   bool is_ended_ = false;

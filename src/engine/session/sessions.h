@@ -73,6 +73,7 @@ class Sessions {
   BitMask get_lost_members() const {
     return out_of_sync_members.load() | (context_.layout.get_all_members() - get_connected_members());
   }
+  bool has_redundancy() const { return get_lost_members().get_count() < context_.layout.parity_count; }
   bool has_excess_loss() const { return get_lost_members().get_count() > context_.layout.parity_count; }
   // A reader has taken long to find more than p blocks of one row lost, unreadable or hung.
   void record_excess_read_failures() { excess_read_failure_time_ = get_time(); }

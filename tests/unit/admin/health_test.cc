@@ -38,11 +38,21 @@ TEST(HealthTest, SuggestsTheNextCommand) {
   SetStatus status = make_rebuilding_status();
   EXPECT_EQ(assess_health(status).command_arguments, "rebuild wait");
   status.is_rebuild_paused = true;
+  EXPECT_EQ(assess_health(status).command_arguments, "rebuild wait");
+  status.pacer_limit = "paused";
   EXPECT_EQ(assess_health(status).command_arguments, "rebuild resume");
   lose_member(status, 5);
   EXPECT_EQ(assess_health(status).command_arguments, "disk replace 5 NEW_DISK");
   status.members[5].is_offline = true;
   EXPECT_EQ(assess_health(status).command_arguments, "disk online 5");
+}
+
+TEST(HealthTest, PauseIsAWarningInAHealthySet) {
+  SetStatus status = make_healthy_status();
+  status.is_rebuild_paused = true;
+  status.pacer_limit = "paused";
+  EXPECT_EQ(assess_health(status).code, "REBUILD_PAUSED");
+  EXPECT_EQ(get_health_exit_status(status), HealthExitStatus::kWarning);
 }
 
 TEST(HealthTest, BadBlocksAreCriticalButRedundancyIsRestoredFirst) {
