@@ -138,7 +138,18 @@ HealthReport make_member_warning(const MemberStatus& member, std::string code, s
                       is_being_copied ? "rebuild wait" : fmt::format("disk replace {} NEW_DISK", member.index));
 }
 
-// The conditions that leave every member in sync, the most serious first.
+// The form of the command that loses the fewest blocks.
+std::string get_discard_arguments(const SetStatus& status) {
+  const bool has_distrusted_member = !status.checksums.distrusted_members.empty();
+  return fmt::format("bad-block discard --accept-data-loss{}", has_distrusted_member ? " --distrusted believe" : "");
+}
+
+std::string describe_distrust(const SetStatus& status) {
+  if (status.checksums.distrusted_members.empty()) return "";
+  return fmt::format(" (verify them with the application, because member {} has returned wrong bytes before)",
+                     fmt::join(status.checksums.distrusted_members, " and member "));
+}
+
 // Whether a copy has reached the last row, where it waits for the undecodable ones.
 bool is_waiting_at_end(const SetStatus& status) {
   return std::ranges::any_of(status.members, [](const MemberStatus& member) {
@@ -146,6 +157,7 @@ bool is_waiting_at_end(const SetStatus& status) {
   });
 }
 
+// The conditions that leave every member in sync, the most serious first.
 std::vector<HealthReport> list_warnings(const SetStatus& status) {
   std::vector<HealthReport> warnings;
   for (const MemberStatus& member : status.members) {
@@ -223,6 +235,13 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
     warnings.push_back(make_warning("REBUILD_PAUSED", "rebuilds and copies are paused",
                                     "Resume them, or the next replacement of a disk waits", "rebuild resume"));
   }
+  if (!status.members_file_error.empty()) {
+    warnings.push_back(make_warning(
+        "MEMBERS_FILE_OUTDATED", status.members_file_error,
+        "Make state_directory writable. Until then, keep only the current members in `disks`, because the next start "
+        "could miss a replaced disk or serve an older copy of the set",
+        ""));
+  }
   const auto is_syncing = [](const MemberStatus& member) {
     return is_out_of_sync(member) || !member.incoming_address.empty();
   };
@@ -266,10 +285,10 @@ HealthReport assess_health(const SetStatus& status) {
     report.severity = EventSeverity::kCritical;
     // Restoring redundancy is more urgent, because it prevents further loss.
     if (!is_degraded || status.undestageable_bytes != 0 || is_waiting_at_end(status)) {
-      report.action =
-          "List the bad blocks. Unless their disks recover, give them up with `bad-block discard --accept-data-loss`, "
-          "and "
-          "restore them from a backup";
+      report.action = fmt::format(
+          "List the bad blocks. Unless their disks recover, run `{}`. It keeps the blocks that only lack a checksum{}, "
+          "and gives the others up. Restore those from a backup",
+          get_discard_arguments(status), describe_distrust(status));
       report.command_arguments = "bad-block list";
       for (const MemberStatus& member : status.members) {
         if (member.former_address.empty()) continue;
@@ -284,8 +303,9 @@ HealthReport assess_health(const SetStatus& status) {
     report.summary = "blocks that have lost their checksums cannot be verified, and read as errors; " + report.summary;
     if (report.code != "BAD_BLOCKS") report.code = "CHECKSUMS_LOST";
     report.severity = EventSeverity::kCritical;
-    report.action = "Bring back an absent member. If none can return, accept these blocks unverified";
-    report.command_arguments = "bad-block discard --accept-data-loss";
+    report.action =
+        "Bring back an absent member. If none can return, accept these blocks unverified" + describe_distrust(status);
+    report.command_arguments = get_discard_arguments(status);
   }
   if (status.is_catalog_damaged) {
     report.summary = "the catalog is damaged, so unmapped ranges fail and volumes cannot be changed; " + report.summary;

@@ -18,7 +18,7 @@ namespace ecvol {
       free_bytes, freeing_bytes, unerased_journal_bytes, extent_bytes, volume_count, destage_backlog_bytes,            \
       bad_block_count, unreadable_block_count, is_catalog_damaged, members, spare_addresses, spares, scrub, checksums, \
       is_rebuild_paused, pacer, pacer_limit, counters, former_drives, duplicate_disks, outage_cause,                   \
-      undestageable_bytes
+      members_file_error, undestageable_bytes
 // A controller of release 4.0.0 lacks these.
 #define ECVOL_NEWER_MEMBER_FIELDS server, rack
 #define ECVOL_NEWER_SET_FIELDS                                                               \

@@ -76,7 +76,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RebuildStatus, total_bytes, cursor_bytes, che
                                    bytes_per_second, eta_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChecksumStatus, state, uncovered_bytes, missing_bytes, log_bytes,
                                                 cached_bytes, unconverted_bytes, has_unverifiable_rows,
-                                                is_merge_blocked)
+                                                is_merge_blocked, distrusted_members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScrubStatus, state, total_bytes, cursor_bytes, completed_count,
                                                 start_unix_seconds, repaired_block_count, corrupt_row_count,
                                                 remaining_journal_bytes, bytes_per_second, eta_seconds)

@@ -82,6 +82,7 @@ class Daemon {
   void add_monitoring_routes(HttpServer& server);
   void start_admin_server(Listener listener, const SocketAddress& nbd_address);
   void handle_event(const Event& event);
+  SetStatus get_status() const;
   void check_health();
   void report_known_set_error(const Status& status);
   void limit_connection_count(const SetStatus& status);
@@ -194,7 +195,7 @@ Status Daemon::create_nbd_server() {
 // These routes change nothing, and answer from memory.
 void Daemon::add_monitoring_routes(HttpServer& server) {
   server.Get("/v1/status", [this](const httplib::Request&, httplib::Response& response) {
-    set_json_response(response, encode_status(controller_->get_status()));
+    set_json_response(response, encode_status(get_status()));
   });
   // A controller that reaches more than p members answers 200 even if the set is unavailable: a takeover would have
   // deposed it. One that reaches fewer has no lease, and may be cut off from a set that another controller serves.
@@ -211,7 +212,7 @@ void Daemon::add_monitoring_routes(HttpServer& server) {
                                          .refusal_count = export_provider_->get_refusal_count(),
                                          .is_configuration_loaded = is_configuration_loaded_,
                                          .volumes = export_provider_->list_volumes()};
-    response.set_content(format_metrics(controller_->get_status(), controller_->get_latencies(), statistics),
+    response.set_content(format_metrics(get_status(), controller_->get_latencies(), statistics),
                          "text/plain; version=0.0.4; charset=utf-8");
   });
 }
@@ -243,8 +244,14 @@ void Daemon::handle_event(const Event& event) {
   }
 }
 
+SetStatus Daemon::get_status() const {
+  SetStatus status = controller_->get_status();
+  status.members_file_error = get_message(known_set_file_.get_write_status());
+  return status;
+}
+
 void Daemon::check_health() {
-  if (!is_stopping_) health_monitor_.check_health([this] { return controller_->get_status(); });
+  if (!is_stopping_) health_monitor_.check_health([this] { return get_status(); });
 }
 
 void Daemon::report_known_set_error(const Status& status) {
@@ -336,7 +343,7 @@ void Daemon::load_volumes_if_due(const SetStatus& status) {
 int Daemon::serve_until_signal() {
   while (true) {
     check_health();
-    const SetStatus status = controller_->get_status();
+    const SetStatus status = get_status();
     notifier_->report_status(status);
     limit_connection_count(status);
     load_volumes_if_due(status);

@@ -69,7 +69,7 @@ Result<KnownSet> KnownSetFile::load_set() {
 }
 
 void KnownSetFile::start_write(const KnownSet& known_set) {
-  if (known_set.set_uuid.empty() || (known_set == stored_ && !has_write_failed_)) return;
+  if (known_set.set_uuid.empty() || (known_set == stored_ && write_status_.ok())) return;
   stored_ = known_set;
   write_time_ = std::chrono::steady_clock::now();
   const FileContent content{configured_disks_,           known_set.set_uuid,   known_set.addresses,
@@ -81,7 +81,13 @@ void KnownSetFile::start_write(const KnownSet& known_set) {
 Status KnownSetFile::finish_write() {
   if (!write_result_.valid()) return {};
   const Status status = write_result_.get();
-  return std::exchange(has_write_failed_, !status.ok()) ? Status{} : status;
+  const std::lock_guard lock(mutex_);
+  return std::exchange(write_status_, status).ok() ? status : Status{};
+}
+
+Status KnownSetFile::get_write_status() const {
+  const std::lock_guard lock(mutex_);
+  return write_status_;
 }
 
 Status KnownSetFile::update(const KnownSet& known_set) {

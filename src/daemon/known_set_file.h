@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <future>
+#include <mutex>
 
 #include "base/status.h"
 #include "engine/takeover/assembly.h"
@@ -23,6 +24,8 @@ class KnownSetFile {
   Status update(const KnownSet& known_set);
   // The same for the process's last write, which it waits for.
   Status store_set(const KnownSet& known_set);
+  // The result of the last write that has ended. Only this function is thread-safe.
+  Status get_write_status() const;
 
  private:
   void start_write(const KnownSet& known_set);
@@ -33,7 +36,8 @@ class KnownSetFile {
   KnownSet stored_;  // By the last write that was started.
   std::future<Status> write_result_;
   TimePoint write_time_;
-  bool has_write_failed_ = false;
+  mutable std::mutex mutex_;
+  Status write_status_;  // Changed under the mutex.
 };
 
 }  // namespace ecvol

@@ -62,6 +62,10 @@ def test_older_copy_at_other_addresses_is_not_served(stopped_cluster, work_direc
 def test_failed_write_of_the_file_is_repeated(stopped_cluster, work_directory):
     socket_path = work_directory / "set.sock"
     members_path, temporary_path = socket_path.with_suffix(".members.json"), work_directory / "set.members.json.new"
+
+    def run_health():
+        return run_ecvol("--socket", socket_path, "health", expected_status=None)
+
     stopped_cluster.run_verb("down")
     with run_daemon(socket_path, *(disk["uri"] for disk in stopped_cluster.disks[:3])):
         temporary_path.mkdir()
@@ -70,9 +74,11 @@ def test_failed_write_of_the_file_is_repeated(stopped_cluster, work_directory):
         stopped_cluster.run_verb("restart", "disk2")
         wait_until(lambda: "member_addresses_not_stored" in run_ecvol("--socket", socket_path, "events").stdout,
                    "the warning")
-        wait_until(lambda: run_ecvol("--socket", socket_path, "health", expected_status=None).returncode == 0, "health")
+        wait_until(lambda: "(MEMBERS_FILE_OUTDATED): cannot write" in run_health().stdout, "the health code")
+        assert run_health().returncode == 1
         temporary_path.rmdir()
         wait_until(members_path.exists, "the members file", timeout=20)
+        wait_until(lambda: run_health().returncode == 0, "health")
 
 
 @pytest.mark.parametrize("state_directory, expected_text", [(".", "is damaged"), ("missing", "cannot create")])

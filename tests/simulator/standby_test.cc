@@ -49,6 +49,29 @@ TEST_P(StandbyTest, LeavesAControllerWithTwoDeadDisksAndASlowOneAlone) {
   verify_standby_stays_passive();
 }
 
+// After a silence of the controller, the standby's last read of the slow member lacks a checkpoint that the others
+// name.
+TEST_P(StandbyTest, ReportsNoOutageBesideAControllerWithTwoDeadDisks) {
+  const Duration lease_duration = make_cluster_options(4, 2).engine.lease_duration;
+  Node& active = set_.get_node();
+  for (const uint32_t member : {0, 1}) set_.remove_member(member);
+  set_.get_disk(2).set_delay_function([&](const OperationInfo& operation) {
+    return operation.host == standby_.host ? lease_duration / 5 : Duration();
+  });
+  set_.start_load();
+  for (int pause_index = 0; pause_index < 40; ++pause_index) {
+    for (const bool is_paused : {true, false}) {
+      set_.get_cluster().set_controller_paused(active, is_paused);
+      for (int step = 0; step < (is_paused ? 35 : 20); ++step) {
+        set_.run_for(lease_duration / 50);
+        const SetStatus status = standby_.controller->get_status();
+        ASSERT_EQ(status.state, SetState::kStandby) << status.reason;
+      }
+    }
+  }
+  set_.stop_load();
+}
+
 TEST_P(StandbyTest, LeavesAControllerWithThreeSlowDisksAlone) {
   for (const uint32_t member : {0, 1, 2}) slow_down(member);
   verify_standby_stays_passive();

@@ -483,6 +483,14 @@ TEST_F(DistrustTest, EndsWhenAScrubHasRepairedTheMember) {
   expect_no_loss();
 }
 
+TEST_F(DistrustTest, StatusNamesTheMemberWhoseBlocksADiscardLeaves) {
+  EXPECT_TRUE(set.get_status().checksums.distrusted_members.empty());
+  set.verify_volumes();
+  rebuild_without_entries();
+  EXPECT_GT(set.get_status().bad_block_count, 0);
+  EXPECT_EQ(set.get_status().checksums.distrusted_members, std::vector<uint32_t>{0});
+}
+
 TEST_F(DistrustTest, OutlastsARestartBeforeTheLossOfChecksums) {
   set.verify_volumes();
   set.run_for(500ms);

@@ -127,6 +127,8 @@ struct ChecksumStatus {
   bool has_unverifiable_rows = false;
   // The merge waits for an undecodable row of the table, so writes stop when the log and the journal are full.
   bool is_merge_blocked = false;
+  // They have returned wrong bytes, so a discard believes their unverifiable blocks only on request (K5).
+  std::vector<uint32_t> distrusted_members{};
 };
 
 struct SetStatus {
@@ -163,6 +165,7 @@ struct SetStatus {
   std::vector<SpareStatus> spares;               // Only the active controller probes them.
   std::vector<FormerDriveStatus> former_drives;  // Oldest first.
   std::vector<DuplicateDisk> duplicate_disks;
+  std::string members_file_error;  // Set by ecvold while it cannot store the controller's KnownSet.
   OutageCause outage_cause = OutageCause::kNone;
   ScrubStatus scrub;
   ChecksumStatus checksums;

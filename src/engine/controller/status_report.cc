@@ -72,10 +72,13 @@ ChecksumState get_checksum_state(const Layout& layout, const ChecksumRecord& rec
 ChecksumStatus describe_checksums(const Layout& layout, const ChecksumRecord& record) {
   if (!record.geometry.exists())
     return {.state = ChecksumState::kNoTable, .uncovered_bytes = layout.get_row_count() * kBlockSize};
+  std::vector<uint32_t> distrusted_members;
+  for (const uint32_t member : record.distrusted_members) distrusted_members.push_back(member);
   return {.state = get_checksum_state(layout, record),
           .uncovered_bytes = record.count_uncovered_rows() * kBlockSize,
           .log_bytes = (record.log_head - record.log_tail) * layout.data_count * kBlockSize,
-          .unconverted_bytes = record.unconverted_row_count * kBlockSize};
+          .unconverted_bytes = record.unconverted_row_count * kBlockSize,
+          .distrusted_members = std::move(distrusted_members)};
 }
 
 // `get_domain` names what a member fails with. A member for which it returns "" may fail with any other one.

@@ -281,6 +281,18 @@ bool Standby::check_for_older_copy(const DiskScan& scan) {
   return true;
 }
 
+bool Standby::needs_later_read(const std::string& address, CheckpointId confirmed_id) {
+  const Observation& observation = observer_.observe_address(address);
+  const CheckpointId read_id = observation.superblock.value().checkpoint.id;
+  if (read_id >= confirmed_id) return false;
+  auto& [expected_id, expected_time] = expected_checkpoints_[address];
+  if (read_id >= expected_id) {
+    expected_id = confirmed_id;
+    expected_time = get_time();
+  }
+  return observation.read_time - observation.read_duration <= expected_time;
+}
+
 Standby::Activity Standby::assess_activity(const DiskScan& scan) {
   const Superblock& newest = *scan.assembly.newest;
   const Duration lease_duration = std::max(options_.lease_duration, Duration(newest.checkpoint.lease_nanoseconds));
@@ -323,7 +335,8 @@ Standby::Activity Standby::assess_activity(const DiskScan& scan) {
           observation.steady_change_count >= kBackoffResetChangeCount && observation.get_silence() < recent_duration;
     } else if (observation.has_changed() && observation.get_silence() < recent_duration) {
       activity.live.insert(*member);
-    } else if (observation.read_time - observation.first_read_time < recent_duration) {
+    } else if (observation.read_time - observation.first_read_time < recent_duration ||
+               needs_later_read(scan.disks[index].address, newest.checkpoint.slots[*member].confirmed)) {
       activity.is_settled = false;
     }
   }

@@ -108,6 +108,8 @@ class Standby {
   bool check_for_mixed_copies(const DiskScan& scan);
   // Returns whether the disks lack a checkpoint that this controller has seen committed.
   bool check_for_older_copy(const DiskScan& scan);
+  // Whether the disk may lack `confirmed_id` only because it was last read before the disk that names that checkpoint.
+  bool needs_later_read(const std::string& address, CheckpointId confirmed_id);
   Activity assess_activity(const DiskScan& scan);
   Duration get_preemption_backoff() const;
   bool should_take_over(const Superblock& newest, const Activity& activity);
@@ -130,6 +132,8 @@ class Standby {
   // The given addresses, and those that they lead to. Others are only read.
   std::set<std::string> trusted_addresses_;
   Status set_conflict_;  // It lasts, because the intended set's disks may be the ones that stop answering.
+  // By address: a checkpoint that the disk's last read lacked, and the time since which the disk should have it.
+  std::map<std::string, std::pair<CheckpointId, TimePoint>> expected_checkpoints_;
   std::optional<uint64_t> renewed_nonce_;
   uint32_t failed_renewal_count_ = 0;  // Gives the next attempt another disk.
   // The last takeover from this checkpoint has failed on unreadable metadata, so the next ones try every member.
