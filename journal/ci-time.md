@@ -84,3 +84,9 @@ Sharing CPUs among all tests failed. With six workers on ten loaded CPUs under T
 
 Running the real-time tests beside the builds, with the builds at idle priority, was rejected for the same reason.
 What remains is the simulator under ASan, the lint, and the scale test of 20+4, whose 517 s bound the `cpu_bound` run under TSan.
+
+## The disk process that hung at its exit
+
+That hang under LeakSanitizer recurred, and lack of CPUs was only its trigger. A cluster stopped a node with SIGTERM and then SIGCONT. If the sender was descheduled between them,
+the SIGCONT discarded the SIGSTOP of LeakSanitizer's `PTRACE_ATTACH`, and the tracer waited without end. `ecvol-disk` hung in 4 of 25 exits with SIGCONT repeated after SIGTERM,
+and in none of 25 with SIGCONT first, which is now the order.

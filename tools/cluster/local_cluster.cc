@@ -203,8 +203,9 @@ Status LocalCluster::stop_node(const ClusterNode& node) const {
   if (find_loop_disk(node) != nullptr) return kill_node(node);
   const std::optional<Process> process = find_process(node);
   if (!process) return {};
-  ECVOL_RETURN_IF_ERROR(process->send_signal(SIGTERM));
+  // A SIGCONT during the exit would discard the SIGSTOP with which LeakSanitizer attaches, and the exit would hang.
   ECVOL_RETURN_IF_ERROR(process->send_signal(SIGCONT));
+  ECVOL_RETURN_IF_ERROR(process->send_signal(SIGTERM));
   if (process->wait_for_exit(kStopTimeout)) return {};
   ECVOL_RETURN_IF_ERROR(kill_node(node));
   return make_error(ErrorCode::kDeadlineExceeded, "{} was killed {} s after SIGTERM", node.name,
