@@ -75,14 +75,15 @@ class VolumeExportTest : public testing::Test {
   UnreachableConnector connector;
   Controller controller{{}, {&executor, {&executor}, {&executor}, {&executor}}, connector, {}, nullptr};
   TaskGroup tasks;
-  ExportServices services{{controller, executor, nullptr, nullptr}, tasks};
+  ConnectionBalancer balancer{{&executor}};
+  ExportServices services{{controller, executor, nullptr, nullptr}, tasks, balancer};
   std::shared_ptr<ExportedVolume> exported_volume =
       std::make_shared<ExportedVolume>(services, VolumeInfo{}, std::make_shared<AccessPolicy>());
   std::shared_ptr<RecordingVolume> volume = std::make_shared<RecordingVolume>();
   std::shared_ptr<AccessGrant> grant = std::make_shared<AccessGrant>();
   std::shared_ptr<VolumeAdmission> admission =
       std::make_shared<VolumeAdmission>(std::make_shared<ExecutorAdmission>(), std::make_shared<VolumeStatistics>());
-  VolumeExport volume_export{volume, exported_volume, grant, {&executor, admission, nullptr}};
+  VolumeExport volume_export{volume, exported_volume, grant, {{}, admission, nullptr}};
   std::vector<ErrorCode> result_codes;
 };
 
