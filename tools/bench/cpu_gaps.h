@@ -1,6 +1,7 @@
 // Takes one CPU's time from a set of CPUs, as a hypervisor's other guests do.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -16,7 +17,7 @@ class CpuGaps {
   static Result<std::unique_ptr<CpuGaps>> start(std::vector<int> cpus, uint64_t seed);
 
  private:
-  std::jthread thread_;
+  std::array<std::jthread, 2> threads_;
 };
 
 }  // namespace ecvol
