@@ -56,11 +56,6 @@ void AdmissionPool::remove_request(uint64_t& volume_cost, uint64_t cost, Duratio
   if (volume_cost == 0) --busy_volume_count_;
 }
 
-void VolumeAdmission::set_pools(std::shared_ptr<ExecutorAdmission> pools) {
-  ECVOL_CHECK(is_idle(), read_cost_, write_cost_);
-  pools_ = std::move(pools);
-}
-
 bool VolumeAdmission::try_take_tokens(RequestDemand demand) {
   if (demand.kind == RequestKind::kZero) return limiter_.try_take_tokens(std::min(demand.length, kMaxZeroTokenCount));
   return limiter_.try_take_tokens(demand.kind == RequestKind::kBlockStatus ? 0 : demand.length);

@@ -58,8 +58,8 @@ struct ExecutorAdmission {
 };
 
 // One queue of reads and one of writes for all connections of a volume. They take the tokens of the rate limits in
-// arrival order, and otherwise do not wait for each other. Only set_limits() may be called from outside the executor
-// of its pools. Must be owned by a std::shared_ptr.
+// arrival order, and otherwise do not wait for each other. Only set_limits() may be called from outside the volume's
+// executor. Must be owned by a std::shared_ptr.
 class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
  public:
   VolumeAdmission(std::shared_ptr<ExecutorAdmission> pools, std::shared_ptr<VolumeStatistics> statistics)
@@ -69,10 +69,6 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   bool has_limits() const { return limiter_.has_limits(); }
 
   ReadScheduler& get_read_scheduler() const { return *pools_->read_scheduler; }
-  // No request runs or waits, and no timer is pending.
-  bool is_idle() const { return read_cost_ == 0 && write_cost_ == 0 && !has_waiters() && !has_timer_; }
-  // Requires is_idle(). Afterwards this object belongs to the executor of `pools`.
-  void set_pools(std::shared_ptr<ExecutorAdmission> pools);
 
   bool try_admit(RequestDemand demand) {
     return get_queue(demand).empty() && find_startable_queue() == nullptr && can_start(demand) &&
@@ -125,7 +121,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   void resume_waiters();
   void schedule_retry();
 
-  std::shared_ptr<ExecutorAdmission> pools_;
+  const std::shared_ptr<ExecutorAdmission> pools_;
   const std::shared_ptr<VolumeStatistics> statistics_;
   RateLimiter limiter_;
   uint64_t read_cost_ = 0;

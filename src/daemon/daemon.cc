@@ -111,7 +111,6 @@ class Daemon {
   SystemDiskConnector connector_;
   TaskGroup background_tasks_;
   std::optional<Controller> controller_;
-  std::optional<ConnectionBalancer> connection_balancer_;
   std::optional<ExportProvider> export_provider_;
   std::unique_ptr<NbdServer> nbd_server_;
   std::optional<AdminApi> admin_api_;
@@ -148,10 +147,9 @@ Status Daemon::start_services() {
   const auto close_revoked_connections = [this] {
     background_tasks_.spawn_on(threads_.get_service_loop(), nbd_server_->close_revoked_connections());
   };
-  export_provider_.emplace(ExportServices{{*controller_, *executors.control, record_event, close_revoked_connections},
-                                          background_tasks_,
-                                          connection_balancer_.emplace(executors.foreground)},
-                           configuration_.access);
+  export_provider_.emplace(
+      ExportServices{{*controller_, *executors.control, record_event, close_revoked_connections}, background_tasks_},
+      configuration_.access);
   ECVOL_RETURN_IF_ERROR(create_nbd_server());
   Result<Listener> admin_listener = listen_for_operators(configuration_.socket_path);
   ECVOL_RETURN_IF_ERROR(admin_listener.status());
@@ -212,7 +210,6 @@ void Daemon::add_monitoring_routes(HttpServer& server) {
     const DaemonStatistics statistics = {.start_unix_seconds = start_unix_seconds_,
                                          .connection_count = nbd_server_->list_connections().size(),
                                          .refusal_count = export_provider_->get_refusal_count(),
-                                         .connection_move_count = connection_balancer_->get_move_count(),
                                          .is_configuration_loaded = is_configuration_loaded_,
                                          .volumes = export_provider_->list_volumes()};
     response.set_content(format_metrics(get_status(), controller_->get_latencies(), statistics),

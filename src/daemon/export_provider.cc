@@ -56,10 +56,12 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   if (!volume.ok()) co_return hide_error(volume.status(), request.client, *export_name);
   Result<std::shared_ptr<ExportedVolume>> exported_volume = co_await read_volume((*volume)->get_identity());
   ECVOL_CO_RETURN_IF_ERROR(exported_volume.status());
+  Executor& executor = (*volume)->get_executor();
   Result<std::shared_ptr<AccessGrant>> grant = (*exported_volume)->add_grant(request.client, *export_name);
   if (!grant.ok()) co_return hide_error(grant.status(), request.client, *export_name);
-  ExportedVolume::RequestPath request_path =
-      (*exported_volume)->get_request_path(services_.balancer.get_thread_index((*volume)->get_executor()));
+  std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];
+  if (!pools) pools = std::make_shared<ExecutorAdmission>();
+  ExportedVolume::RequestPath request_path = (*exported_volume)->get_request_path(executor, pools);
   auto volume_export = std::make_shared<VolumeExport>(*volume, *exported_volume, *grant, std::move(request_path));
   if (!request.is_query)
     ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->open_grant(*grant, *export_name, *std::move(volume)));

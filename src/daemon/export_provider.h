@@ -52,6 +52,7 @@ class ExportProvider final : public NbdExportProvider {
   std::shared_ptr<ExportedVolume> store_info(VolumeInfo info);
 
   const ExportServices services_;
+  std::map<Executor*, std::shared_ptr<ExecutorAdmission>> admission_pools_;  // Used on the control executor.
   std::atomic<uint64_t> refusal_count_ = 0;
   // Used on the handshake loop.
   TimePoint refusal_interval_end_;

@@ -88,26 +88,17 @@ void ExportedVolume::apply_policy() {
   if (has_revoked_grant) services_.close_revoked_connections();
 }
 
-ExportedVolume::RequestPath ExportedVolume::get_request_path(size_t lane_index) {
+ExportedVolume::RequestPath ExportedVolume::get_request_path(Executor& executor,
+                                                             const std::shared_ptr<ExecutorAdmission>& pools) {
   const std::lock_guard lock(mutex_);
-  if (!request_path_.admission || request_path_.threads.lane_index != lane_index) {
-    // A volume changes its lane only in a new term. Requests of the old handles need no further delay: they fail.
+  if (request_path_.executor != &executor) {
+    // A volume changes its executor only in a new term. Requests of the old handles need no further delay: they fail.
     if (request_path_.admission) request_path_.admission->set_limits({});
-    request_path_ = {{.lane_index = lane_index, .connection_index = lane_index},
-                     std::make_shared<VolumeAdmission>(services_.balancer.get_admission_pools(lane_index), statistics_),
+    request_path_ = {&executor, std::make_shared<VolumeAdmission>(pools, statistics_),
                      std::make_shared<RequestOrder>()};
     apply_policy();
   }
   return request_path_;
-}
-
-bool ExportedVolume::try_move_request_path(RequestPath& path, size_t thread_index) {
-  const std::lock_guard lock(mutex_);
-  if (grants_.size() != 1 || path.admission != request_path_.admission || !path.admission->is_idle()) return false;
-  services_.balancer.record_move(path.threads, thread_index);
-  path.admission->set_pools(services_.balancer.get_admission_pools(thread_index));
-  path.threads.connection_index = request_path_.threads.connection_index = thread_index;
-  return true;
 }
 
 Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientInfo& client,

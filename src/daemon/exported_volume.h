@@ -8,14 +8,12 @@
 #include "attachment/volume_access.h"
 #include "base/task_group.h"
 #include "daemon/access_policy.h"
-#include "daemon/connection_balancer.h"
 #include "nbd/export_name.h"
 
 namespace ecvol {
 
 struct ExportServices : AccessServices {
   TaskGroup& tasks;
-  ConnectionBalancer& balancer;
 };
 
 // The rights of one connection.
@@ -47,9 +45,9 @@ inline bool is_plain_name(const ExportName& export_name, const std::string& iden
 // Thread-safe. It lives as long as the volume, so that reconnecting resets neither its limits nor its statistics.
 class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
  public:
-  // What the connections of one term share. They all run on one foreground thread.
+  // What the connections of one term share, on the volume's executor.
   struct RequestPath {
-    VolumeThreads threads;
+    Executor* executor = nullptr;
     std::shared_ptr<VolumeAdmission> admission;
     std::shared_ptr<RequestOrder> order;
   };
@@ -61,7 +59,6 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   uint64_t get_size() const;
   const VolumeStatistics& get_statistics() const { return *statistics_; }
   VolumeAccess& get_access() const { return *access_; }
-  ConnectionBalancer& get_balancer() const { return services_.balancer; }
   size_t count_connections() const;
   std::vector<VolumeConnection> list_connections() const;
 
@@ -69,10 +66,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   void set_info(VolumeInfo info);
   void set_policy(std::shared_ptr<const AccessPolicy> policy);
 
-  // Follows add_grant(), whose grant keeps the other connections on the result's thread.
-  RequestPath get_request_path(size_t lane_index);
-  // Moves an idle connection's `path` to another thread, unless the volume has another grant.
-  bool try_move_request_path(RequestPath& path, size_t thread_index);
+  RequestPath get_request_path(Executor& executor, const std::shared_ptr<ExecutorAdmission>& pools);
   Result<std::shared_ptr<AccessGrant>> add_grant(const NbdClientInfo& client, const ExportName& export_name);
   // Runs on the control executor, and ends the handshake. `handle` keeps the volume from being deleted until a holder
   // of its name is recorded.

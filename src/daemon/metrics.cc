@@ -58,8 +58,6 @@ void add_controller_metrics(MetricSnapshot& metrics, const SetStatus& status, co
   metrics.add_scalar("nbd_connections", "Client connections that have opened a volume.", statistics.connection_count);
   metrics.add_scalar("nbd_refusals_total", "Handshake requests that the access rules refused.",
                      statistics.refusal_count);
-  metrics.add_scalar("nbd_connection_moves_total", "Moves of client connections between foreground threads.",
-                     statistics.connection_move_count);
   metrics.add_family("set_state", "1 for the set's current state.");
   metrics.add_state_samples(status.state, {SetState::kHealthy, SetState::kDegraded, SetState::kRebuilding,
                                            SetState::kUnavailable, SetState::kRecovering, SetState::kStandby});

@@ -12,7 +12,6 @@ struct DaemonStatistics {
   uint64_t start_unix_seconds = 0;
   uint64_t connection_count = 0;
   uint64_t refusal_count = 0;
-  uint64_t connection_move_count = 0;
   bool is_configuration_loaded = true;  // False after a failed reload.
   std::vector<std::shared_ptr<ExportedVolume>> volumes;
 };

@@ -9,13 +9,8 @@ Status make_revocation_error() {
 
 }  // namespace
 
-bool VolumeExport::try_change_executor() {
-  const std::optional<size_t> thread_index = balancer_.find_target_thread(request_path_.threads);
-  return thread_index && exported_volume_->try_move_request_path(request_path_, *thread_index);
-}
-
 bool VolumeExport::try_admit_request(RequestDemand demand) {
-  return (demand.is_write() ? grant_->access->has_write_access() : get_read_scheduler().can_start_read()) &&
+  return (demand.is_write() ? grant_->access->has_write_access() : read_scheduler_.can_start_read()) &&
          request_path_.admission->try_admit(demand);
 }
 
@@ -23,7 +18,7 @@ Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   if (demand.is_write() && !grant_->access->has_write_access())
     ECVOL_CO_RETURN_IF_ERROR(co_await grant_->access->acquire_write_access());
-  if (!demand.is_write()) co_await get_read_scheduler().wait_for_turn();
+  if (!demand.is_write()) co_await read_scheduler_.wait_for_turn();
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   co_await request_path_.admission->wait_for_admission(demand, this);
   co_return Status();
@@ -45,9 +40,9 @@ Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
   const TimePoint start_time = get_time();
   request_path_.admission->start_request(demand);
   if (demand.is_write()) {
-    get_read_scheduler().record_write();
+    read_scheduler_.record_write();
   } else {
-    get_read_scheduler().record_read(demand.kind == RequestKind::kRead ? demand.length : 0);
+    read_scheduler_.record_read(demand.kind == RequestKind::kRead ? demand.length : 0);
   }
   T result = co_await request;
   if (demand.is_write()) grant_->access->finish_write();

@@ -17,15 +17,13 @@ class VolumeExport final : public NbdExport {
   ~VolumeExport() override { exported_volume_->remove_grant(grant_, close_cause_, volume_); }
 
   uint64_t get_size() const override { return volume_->get_size(); }
-  Executor& get_executor() const override { return balancer_.get_executor(request_path_.threads.connection_index); }
+  Executor& get_executor() const override { return volume_->get_executor(); }
   NbdExportProperties get_properties() const override { return grant_->properties; }
   std::optional<std::string> get_canonical_name() const override { return volume_->get_identity(); }
   bool is_revoked() const override { return grant_->access->is_closed(); }
 
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) override { return request_path_.order; }
   void handle_close(NbdCloseCause cause) override { close_cause_ = cause; }
-  bool should_change_executor() override { return balancer_.find_target_thread(request_path_.threads).has_value(); }
-  bool try_change_executor() override;
   bool is_rate_limited() const override { return request_path_.admission->has_limits(); }
   bool try_admit_request(RequestDemand demand) override;
   Task<Status> wait_for_admission(RequestDemand demand) override;
@@ -45,13 +43,12 @@ class VolumeExport final : public NbdExport {
   template <typename T>
   Task<T> run_request(RequestDemand demand, Task<T> request);
   Status check_grant() const;
-  ReadScheduler& get_read_scheduler() const { return request_path_.admission->get_read_scheduler(); }
 
   const std::shared_ptr<Volume> volume_;
   const std::shared_ptr<ExportedVolume> exported_volume_;
   const std::shared_ptr<AccessGrant> grant_;
-  ExportedVolume::RequestPath request_path_;
-  ConnectionBalancer& balancer_ = exported_volume_->get_balancer();
+  const ExportedVolume::RequestPath request_path_;
+  ReadScheduler& read_scheduler_ = request_path_.admission->get_read_scheduler();
   std::optional<NbdCloseCause> close_cause_;
   Duration queue_duration_{};  // Of the request that starts next.
 };

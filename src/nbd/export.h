@@ -85,11 +85,6 @@ class NbdExport {
   // The connection has closed while requests run. They get no reply, and handle_close() waits for them.
   virtual void abandon_requests() {}
 
-  // Both are called only while the connection has no request. If the second succeeds, get_executor() has changed, and
-  // the handle and its RequestOrder belong to the new executor at once.
-  virtual bool should_change_executor() { return false; }
-  virtual bool try_change_executor() { return false; }
-
   // Every request but a flush passes one of these two before it starts. One request that modifies the export and one
   // that does not may wait at a time. The connection is not read while the former waits.
   virtual bool try_admit_request(RequestDemand /*demand*/) { return true; }

@@ -20,7 +20,7 @@ SocketAddress query_address(int socket, decltype(getsockname)* query) {
   return address;
 }
 
-// The part of a connection that other threads can reach. It moves from the handshake loop to the export's loops.
+// The part of a connection that other threads can reach. It moves from the handshake loop to the export's loop.
 struct Connection : std::enable_shared_from_this<Connection> {
   explicit Connection(FileDescriptor socket)
       : local_address(query_address(socket.get(), getsockname)),
@@ -229,21 +229,17 @@ class NbdServer::Implementation {
       connection.export_handle = session.export_handle.get();
     }
     co_await switch_to(session.export_handle->get_executor());
-    const auto set_loop = [&connection](EventLoop* loop) {
-      connection.loop.store(loop);
-      if (loop != nullptr) connection.apply_stop_mode();
-    };
     nbd::Transmission transmission(connection.channel, session,
                                    {.options = options_,
                                     .memory_budget = memory_budget_,
                                     .backlog_budget = backlog_budget_,
                                     .slow_payload_budget = slow_payload_budget_,
-                                    .post_notification = [&connection] { connection.post_notification(); },
-                                    .set_loop = set_loop});
+                                    .post_notification = [&connection] { connection.post_notification(); }});
     connection.transmission = &transmission;
-    set_loop(&EventLoop::get_current());
+    connection.loop.store(&EventLoop::get_current());
+    connection.apply_stop_mode();
     co_await transmission.run();
-    set_loop(nullptr);
+    connection.loop.store(nullptr);
     const std::lock_guard lock(mutex_);
     connection.export_handle = nullptr;
   }

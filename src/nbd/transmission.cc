@@ -54,31 +54,8 @@ Task<> Transmission::run() {
   if (!is_closed_) output_.append_bytes(make_iovec(view_bytes(session_.final_reply)));
   // Attaching makes the loop report the socket's current state.
   if (!is_closed_ && !channel_.attach().ok()) close();
-  while (true) {
-    co_await state_changed_.wait_until([this] { return is_closed_ ? running_operation_count_ == 0 : is_move_due_; });
-    if (is_closed_) break;
-    is_move_due_ = false;
-    if (is_idle() && session_.export_handle->try_change_executor()) co_await follow_export();
-  }
+  co_await finished_.wait_until([this] { return is_closed_ && running_operation_count_ == 0; });
   session_.export_handle->handle_close(close_cause_);
-}
-
-// Nothing but the channel, a batch and the transfer timer refers to the event loop then.
-bool Transmission::is_idle() const {
-  return can_receive() && running_operation_count_ == 0 && reads_.request_count == 0 && writes_.request_count == 0 &&
-         incoming_request_ == nullptr && !channel_.is_readable() && output_.is_empty() &&
-         !channel_.has_unsent_ciphertext();
-}
-
-Task<> Transmission::follow_export() {
-  channel_.detach();
-  loop_->cancel_batch(*this);
-  if (transfer_timer_) loop_->cancel_timer(*std::exchange(transfer_timer_, std::nullopt));
-  context_.set_loop(nullptr);
-  co_await switch_to(session_.export_handle->get_executor());
-  loop_ = &EventLoop::get_current();
-  context_.set_loop(loop_);
-  if (!is_closed_ && !channel_.attach().ok()) close();
 }
 
 void Transmission::stop_receiving() {
@@ -86,7 +63,7 @@ void Transmission::stop_receiving() {
   cancel_memory_wait(writes_);
   if (std::exchange(is_payload_suspended_, false)) context_.slow_payload_budget.cancel_wait(slow_payload_waiter_);
   if (incoming_request_ != nullptr) release_request(std::move(incoming_request_));
-  loop_->schedule_batch(*this);
+  loop_.schedule_batch(*this);
 }
 
 void Transmission::cancel_memory_wait(Direction& direction) {
@@ -114,11 +91,11 @@ void Transmission::close() {
   output_.clear();
   release_requests(finished_reads_);
   release_requests(replying_requests_);
-  loop_->cancel_batch(*this);
-  if (transfer_timer_) loop_->cancel_timer(*transfer_timer_);
-  if (drain_timer_) loop_->cancel_timer(*drain_timer_);
+  loop_.cancel_batch(*this);
+  if (transfer_timer_) loop_.cancel_timer(*transfer_timer_);
+  if (drain_timer_) loop_.cancel_timer(*drain_timer_);
   if (running_operation_count_ != 0) session_.export_handle->abandon_requests();
-  state_changed_.notify_all();
+  finished_.notify_all();
 }
 
 void Transmission::handle_events(uint32_t events) {
@@ -130,7 +107,7 @@ void Transmission::handle_events(uint32_t events) {
     receive_requests();
     has_received_this_turn_ = true;
   }
-  loop_->schedule_batch(*this);
+  loop_.schedule_batch(*this);
 }
 
 void Transmission::process_batch() {
@@ -157,15 +134,11 @@ void Transmission::finish_turn() {
   }
   const bool has_unadmitted_request = incoming_request_ != nullptr && !incoming_request_->is_admitted;
   if ((can_receive() && (channel_.is_readable() || has_unadmitted_request)) || (has_output && channel_.is_writable())) {
-    loop_->schedule_batch(*this);
+    loop_.schedule_batch(*this);
   } else {
-    loop_->cancel_batch(*this);
+    loop_.cancel_batch(*this);
   }
   if (!transfer_timer_ && (has_output || is_receiving_payload())) start_transfer_timer();
-  if (is_idle() && session_.export_handle->should_change_executor()) {
-    is_move_due_ = true;
-    state_changed_.notify_all();
-  }
 }
 
 // A client that has given up on a connection repeats its requests on another, so the originals must not start late.
@@ -308,9 +281,9 @@ DetachedTask Transmission::wait_for_early_admission(Direction& direction, Reques
   direction.is_start_pending = is_blocked_ = false;
   --running_operation_count_;
   if (is_closed_) {
-    state_changed_.notify_all();
+    finished_.notify_all();
   } else {
-    loop_->schedule_batch(*this);
+    loop_.schedule_batch(*this);
   }
 }
 
@@ -416,7 +389,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
       if (is_ordered) order_->finish_request(request->order);
       has_written_ |= range.is_write && status.ok();
     }
-    ECVOL_CHECK(&Executor::get_current() == loop_);
+    ECVOL_CHECK(&Executor::get_current() == &loop_);
     request->set_result(status);
     if (status.code() == ErrorCode::kAborted) close();
   }
@@ -424,7 +397,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
   ++finished_request_count_;
   if (is_closed_) {
     release_request(std::move(request));
-    state_changed_.notify_all();
+    finished_.notify_all();
     co_return;
   }
   if (request->is_read()) {
@@ -434,7 +407,7 @@ DetachedTask Transmission::execute_request(std::unique_ptr<Request> request) {
     release_memory(*request);
     append_reply(std::move(request));
   }
-  loop_->schedule_batch(*this);
+  loop_.schedule_batch(*this);
 }
 
 void Transmission::append_reply(std::unique_ptr<Request> request) {
@@ -462,7 +435,7 @@ Task<Status> Transmission::wait_for_start(const Request& request, bool is_admitt
   session_.export_handle->record_order_wait(get_time() - admission_time);
   get_direction(request).is_start_pending = false;
   if (is_abandoned_) co_return Status(ErrorCode::kAborted, "the connection ended before the request could start");
-  loop_->schedule_batch(*this);
+  loop_.schedule_batch(*this);
   co_return status;
 }
 
@@ -485,7 +458,7 @@ uint64_t Transmission::query_acknowledged_position() {
 
 bool Transmission::send_probe() {
   if (is_closed_) return false;
-  loop_->schedule_batch(*this);
+  loop_.schedule_batch(*this);
   // One running operation is the write that asks for the probe. The reply of any other can serve as one.
   return probes_.try_send_probe() || running_operation_count_ > 1;
 }
@@ -558,12 +531,11 @@ void Transmission::start_transfer_timer() {
         .reply_end_position = replying_requests_.empty() ? 0 : replying_requests_.front()->output_end_position};
   }
   transfer_.byte_count = payload_byte_count_ + channel_.query_acknowledged_position();
-  transfer_timer_ =
-      loop_->start_timer(get_time() + std::min(options_.stall_timeout, options_.transfer_timeout), [this] {
-        transfer_timer_.reset();
-        check_transfer();
-        finish_turn();
-      });
+  transfer_timer_ = loop_.start_timer(get_time() + std::min(options_.stall_timeout, options_.transfer_timeout), [this] {
+    transfer_timer_.reset();
+    check_transfer();
+    finish_turn();
+  });
 }
 
 void Transmission::check_transfer() {
@@ -597,7 +569,7 @@ void Transmission::drain() {
 }
 
 void Transmission::start_drain_timer() {
-  drain_timer_ = loop_->start_timer(get_time() + kDrainReplyTimeout, [this, finished_count = finished_request_count_] {
+  drain_timer_ = loop_.start_timer(get_time() + kDrainReplyTimeout, [this, finished_count = finished_request_count_] {
     drain_timer_.reset();
     if (finished_count == finished_request_count_ && running_operation_count_ == count_pending_starts()) {
       close();

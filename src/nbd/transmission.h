@@ -21,8 +21,6 @@ struct TransmissionContext {
   MemoryBudget& slow_payload_budget;
   // Thread-safe: leads to Channel::notify_watcher() on the connection's event loop.
   std::function<void()> post_notification;
-  // Called with null before the connection leaves its event loop, and on the next loop with that one.
-  std::function<void(EventLoop*)> set_loop;
 };
 
 // Lives on the export's event loop. A request passes through: header, memory reservation, payload, the export's
@@ -32,9 +30,9 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
  public:
   Transmission(Channel& channel, const Session& session, TransmissionContext context);
 
-  ~Transmission() override { loop_->cancel_batch(*this); }
+  ~Transmission() override { loop_.cancel_batch(*this); }
 
-  // Returns when the connection is closed and its started requests have finished, on the export's event loop.
+  // Returns when the connection is closed and its started requests have finished.
   Task<> run();
   // Starts no further request, and closes the connection when the started ones are answered, or soon after they have
   // finished if the client does not take the replies.
@@ -86,8 +84,6 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void send_early_probe() override;
   bool poll_peer_closed() override;
   void finish_turn();
-  bool is_idle() const;
-  Task<> follow_export();
   void stop_receiving();
   void cancel_memory_wait(Direction& direction);
   void discard_waiting_reads();
@@ -99,7 +95,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void release_backlog_memory();
 
   size_t get_turn_size() const {
-    return is_background() ? loop_->get_background_turn_size() : options_.max_bytes_per_turn;
+    return is_background() ? loop_.get_background_turn_size() : options_.max_bytes_per_turn;
   }
   bool can_receive() const {
     return is_receiving_ && !is_blocked_ && !writes_.is_start_pending && !channel_.is_suspended();
@@ -134,7 +130,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void check_transfer();
   void start_drain_timer();
 
-  EventLoop* loop_ = &EventLoop::get_current();
+  EventLoop& loop_ = EventLoop::get_current();
   Channel& channel_;
   const Session& session_;
   const TransmissionContext context_;
@@ -146,7 +142,6 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   bool has_received_this_turn_ = false;
   bool has_checked_peer_close_ = false;
   bool has_written_ = false;
-  bool is_move_due_ = false;
   bool is_abandoned_ = false;  // The requests in wait_for_start() must not start.
   NbdCloseCause close_cause_ = NbdCloseCause::kServer;
   std::optional<OrderedConnection> order_;
@@ -178,7 +173,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   std::optional<TimerId> transfer_timer_;
   TransferProgress transfer_;
   std::optional<TimerId> drain_timer_;
-  Notifier state_changed_;
+  Notifier finished_;
 };
 
 }  // namespace ecvol::nbd

@@ -1,4 +1,4 @@
-// Takes CPU time from a set of CPUs, as a hypervisor's other guests do.
+// Takes one CPU's time from a set of CPUs, as a hypervisor's other guests do.
 #pragma once
 
 #include <array>
@@ -10,7 +10,7 @@
 
 namespace ecvol {
 
-// Real-time threads that spin for 1 to 5 ms on one random CPU after another, until they are destroyed.
+// A real-time thread that spins for 1 to 5 ms on one random CPU after another, until it is destroyed.
 class CpuGaps {
  public:
   // Needs the privilege to use SCHED_FIFO.

@@ -19,9 +19,7 @@ class VirtualTimeExecutor final : public Executor {
     return timers_.add_timer(deadline, std::move(callback));
   }
   void cancel_timer(TimerId timer) override { timers_.remove_timer(timer); }
-  Duration get_occupied_duration() const override { return occupied_duration_; }
 
-  void add_occupied_duration(Duration duration) { occupied_duration_ += duration; }
   size_t get_post_count() const { return post_count_; }
   void advance_time(Duration duration) {
     const TimePoint end_time = time_ + duration;
@@ -36,7 +34,6 @@ class VirtualTimeExecutor final : public Executor {
   TimePoint time_{1h};
   TimerQueue timers_;
   size_t post_count_ = 0;
-  Duration occupied_duration_{};
 };
 
 }  // namespace ecvol

@@ -75,15 +75,14 @@ class VolumeExportTest : public testing::Test {
   UnreachableConnector connector;
   Controller controller{{}, {&executor, {&executor}, {&executor}, {&executor}}, connector, {}, nullptr};
   TaskGroup tasks;
-  ConnectionBalancer balancer{{&executor}};
-  ExportServices services{{controller, executor, nullptr, nullptr}, tasks, balancer};
+  ExportServices services{{controller, executor, nullptr, nullptr}, tasks};
   std::shared_ptr<ExportedVolume> exported_volume =
       std::make_shared<ExportedVolume>(services, VolumeInfo{}, std::make_shared<AccessPolicy>());
   std::shared_ptr<RecordingVolume> volume = std::make_shared<RecordingVolume>();
   std::shared_ptr<AccessGrant> grant = std::make_shared<AccessGrant>();
   std::shared_ptr<VolumeAdmission> admission =
       std::make_shared<VolumeAdmission>(std::make_shared<ExecutorAdmission>(), std::make_shared<VolumeStatistics>());
-  VolumeExport volume_export{volume, exported_volume, grant, {{}, admission, nullptr}};
+  VolumeExport volume_export{volume, exported_volume, grant, {&executor, admission, nullptr}};
   std::vector<ErrorCode> result_codes;
 };
 
@@ -108,65 +107,6 @@ TEST_F(VolumeExportTest, WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest) {
     tasks.spawn(run_queued_write(arrival_time));
     EXPECT_EQ(volume->last_queue_duration, expected_duration);
   }
-}
-
-// The thread of the volume's lane is saturated, and another one is idle.
-class VolumeExportMoveTest : public testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_FALSE(connection->should_change_executor());
-    saturate_lane_thread(20ms);
-  }
-
-  void saturate_lane_thread(Duration duration) {
-    executor.advance_time(duration);
-    executor.add_occupied_duration(duration);
-  }
-
-  std::unique_ptr<VolumeExport> open_connection(size_t lane_index = 0) {
-    std::shared_ptr<AccessGrant> grant = exported_volume->add_grant({.is_loopback = true}, {}).value();
-    return std::make_unique<VolumeExport>(nullptr, exported_volume, grant,
-                                          exported_volume->get_request_path(lane_index));
-  }
-
-  VirtualTimeExecutor idle_executor;
-  VirtualTimeExecutor executor;
-  UnreachableConnector connector;
-  Controller controller{{}, {&executor, {&executor}, {&executor}, {&executor}}, connector, {}, nullptr};
-  TaskGroup tasks;
-  ConnectionBalancer balancer{{&executor, &idle_executor}};
-  ExportServices services{{controller, executor, nullptr, nullptr}, tasks, balancer};
-  std::shared_ptr<ExportedVolume> exported_volume =
-      std::make_shared<ExportedVolume>(services, VolumeInfo{}, std::make_shared<AccessPolicy>());
-  std::unique_ptr<VolumeExport> connection = open_connection();
-  std::shared_ptr<VolumeAdmission> admission = exported_volume->get_request_path(0).admission;
-};
-
-TEST_F(VolumeExportMoveTest, ConnectionsOfAVolumeShareOneThread) {
-  std::unique_ptr<VolumeExport> second_connection = open_connection();
-  EXPECT_FALSE(connection->try_change_executor());
-  second_connection.reset();
-  EXPECT_TRUE(connection->try_change_executor());
-  EXPECT_EQ(&connection->get_executor(), &idle_executor);
-  EXPECT_EQ(&admission->get_read_scheduler(), balancer.get_admission_pools(1)->read_scheduler.get());
-  EXPECT_EQ(&open_connection()->get_executor(), &idle_executor);
-}
-
-TEST_F(VolumeExportMoveTest, ConnectionOfAnEarlierTermStays) {
-  open_connection(/*lane_index=*/1);
-  EXPECT_TRUE(connection->should_change_executor());
-  EXPECT_FALSE(connection->try_change_executor());
-}
-
-TEST_F(VolumeExportMoveTest, TimerOfACancelledWaitKeepsTheConnection) {
-  admission->set_limits({.max_iops = 1});
-  ASSERT_TRUE(admission->try_admit({}));
-  tasks.spawn(
-      [](VolumeAdmission* target) -> Task<> { co_await target->wait_for_admission({}, target); }(admission.get()));
-  admission->cancel_wait(admission.get());
-  EXPECT_FALSE(connection->try_change_executor());
-  saturate_lane_thread(RateLimiter::kBurstDuration);
-  EXPECT_TRUE(connection->try_change_executor());
 }
 
 }  // namespace

@@ -12,19 +12,13 @@ namespace ecvol {
 class MemoryExport final : public NbdExport {
  public:
   MemoryExport(Executor& executor, size_t size, NbdExportProperties properties)
-      : executor_(&executor), properties_(properties), content_(size) {}
+      : executor_(executor), properties_(properties), content_(size) {}
 
   uint64_t get_size() const override { return content_.size(); }
-  Executor& get_executor() const override { return *executor_; }
+  Executor& get_executor() const override { return executor_; }
   NbdExportProperties get_properties() const override { return properties_; }
   bool is_revoked() const override { return has_lost_access; }
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) override { return order_; }
-  bool should_change_executor() override { return alternate_executor_ != nullptr; }
-  bool try_change_executor() override {
-    alternate_executor_ = executor_.exchange(alternate_executor_);
-    ++move_count;
-    return true;
-  }
   bool try_admit_request(RequestDemand demand) override { return demand.is_write() || admits_reads_; }
   Task<Status> wait_for_admission(RequestDemand demand) override {
     co_await released_.wait_until([&] { return try_admit_request(demand); });
@@ -68,31 +62,26 @@ class MemoryExport final : public NbdExport {
     released_.notify_all();
   }
 
-  // Before the first connection. The export then serves only one at a time.
-  void set_alternate_executor(Executor& executor) { alternate_executor_ = &executor; }
-
   void set_read_admission(bool admits_reads) {
     admits_reads_ = admits_reads;
     released_.notify_all();
   }
 
   std::atomic<size_t> started_count = 0;
-  std::atomic<size_t> move_count = 0;
   std::atomic<size_t> sync_count = 0;
   std::atomic<ErrorCode> result_code = ErrorCode::kOk;
   std::atomic<bool> has_lost_access = false;
 
  private:
   Task<Status> start_request(uint64_t offset, uint64_t length) {
-    ECVOL_CHECK(&Executor::get_current() == executor_);
+    ECVOL_CHECK(&Executor::get_current() == &executor_);
     ECVOL_CHECK(length > 0 && offset < get_size() && length <= get_size() - offset);
     ++started_count;
     co_await released_.wait_until([this] { return !is_held_; });
     co_return Status(result_code, "");
   }
 
-  std::atomic<Executor*> executor_;
-  Executor* alternate_executor_ = nullptr;
+  Executor& executor_;
   const NbdExportProperties properties_;
   const std::shared_ptr<RequestOrder> order_ = std::make_shared<RequestOrder>();
   std::vector<uint8_t> content_;
