@@ -10,7 +10,7 @@ The oracle for mirrors checked 244,040 rows that needed one.
 - Ten campaigns with overlapping media errors, and all the scripts of earlier faults, on the final engine.
 - The cost of each rule by itself, and the cause of [the slower rebuild](results-of-version-5.0.0.md).
 - 200,000 writes/s and the takeover time at the real size with the replicated log. The host was too busy for either version.
-- `scripts/test-vm` in one run. Its tests passed separately. The agent's AppArmor rule is untested.
+- `scripts/test-vm` on the final code. Its 23 tests passed in one run on 9b0a2730, before clones and spread sets. The agent's AppArmor rule is untested.
 - The mutations of the mirrors, and five of those of poison, were only checked to apply.
 - No second reviewer has read the tests that poison replaced, the row of "Limits" on earlier releases' bad blocks, or the changed bounds of `test_scale.py`.
 
@@ -58,6 +58,21 @@ No run had a wrong answer.
 
 The load writes some volumes through two direct connections. Since the attachments, the second gets `EPERM`, so the last row tests fewer writes and does not test P7.
 The load needs shared volumes for that.
+
+## Spread sets and clones on real processes
+
+A model that wrote neither ran these tests before each was merged, with scripts outside the repository and its own checkers. No run had a wrong answer or a failed request within the promises.
+
+| Subject | Test | Result |
+|---|---|---|
+| `ecvol-diskd` on loop devices | Writes hang in the drive while their client closes, or the server or its helpers end | In 10 of 10, no reservation preceded their end |
+| The same | 22 rounds that kill, pause or hang servers and controllers | 14,441 requests, the slowest 3.3 s |
+| Hand-over | 32 hand-overs, with controllers and disks killed or paused in the middle | The longest pause was 2.0 s, or 3.4 s without a standby |
+| Takeover for clients | 13 cuts between the clients and one or two controllers | The longest pause was 7.5 s. The failback then chose a controller that was still cut off, which paused the clients again. |
+| Clones | 126 generations of freeze, clone, write, trim and flatten, with 47 kills of the controller and 123 of disks | All match a byte model |
+| The same | Trims of a shared range | 2.5 to 3 s for each GiB, one trim after the other |
+
+The unit of `ecvol-diskd`, racks, and clones with a damaged catalog or a real guest were not part of them.
 
 ## Finds
 
