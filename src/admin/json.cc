@@ -21,8 +21,8 @@ namespace ecvol {
       members_file_error, undestageable_bytes
 // A controller of release 4.0.0 lacks these.
 #define ECVOL_NEWER_MEMBER_FIELDS server, rack
-#define ECVOL_NEWER_SET_FIELDS                                                               \
-  tolerated_server_failure_count, tolerated_rack_failure_count, template_count, clone_count, \
+#define ECVOL_NEWER_SET_FIELDS                                                                                      \
+  rank, has_handed_over, tolerated_server_failure_count, tolerated_rack_failure_count, template_count, clone_count, \
       seconds_without_redundancy, total_seconds_without_redundancy
 #define ECVOL_ENCODE_FIELD(field) document[#field] = value.field;
 #define ECVOL_DECODE_FIELD(field) document.at(#field).get_to(value.field);

@@ -1,5 +1,6 @@
 #include "cli/application.h"
 
+#include "cli/controller_command.h"
 #include "cli/disk_command.h"
 #include "cli/fleet_command.h"
 #include "cli/offline_command.h"
@@ -23,6 +24,7 @@ int run_application(int argument_count, char** arguments, const std::string& ver
   add_volume_commands(app, context);
   add_disk_commands(app, context);
   add_rebuild_commands(app, context);
+  add_controller_commands(app, context);
   add_offline_commands(app, context);
   add_fleet_commands(app, context);
   add_further_commands(app, context);

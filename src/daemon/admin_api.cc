@@ -251,6 +251,12 @@ void AdminApi::add_process_operations() {
     ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
     return Json(dependencies_.event_log.list_events(after_sequence, max_count));
   };
+  operations_["controller/hand-over"] = [this](RequestArguments& arguments) -> Result<Json> {
+    ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
+    ECVOL_RETURN_IF_ERROR(dependencies_.hand_over());
+    record_request(arguments);
+    return Json{{"is_successful", true}};
+  };
   operations_["config/reload"] = [this](RequestArguments& arguments) -> Result<Json> {
     ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
     const Result<std::string> message = dependencies_.reload_configuration();

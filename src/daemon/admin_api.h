@@ -28,6 +28,7 @@ struct AdminDependencies {
   SocketAddress nbd_address;
   std::function<NbdTlsOptions()> get_tls_options;
   std::function<Result<std::string>()> reload_configuration;
+  std::function<Status()> hand_over;
 };
 
 // Thread-safe. A call blocks its thread until the operation ends.

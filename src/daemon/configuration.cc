@@ -134,6 +134,9 @@ Status validate_configuration(const Configuration& configuration) {
        "identity rules need tls.psk_file or tls.ca_file, without which no client has an identity"},
       {configuration.access.anonymous == AnonymousAccess::kNone && !has_credentials,
        "access.anonymous = \"none\" needs tls.psk_file or tls.ca_file, without which no client is admitted"},
+      {engine.rank >= engine.controller_count, "rank must be this controller's index in controllers, from 0"},
+      {!configuration.controllers.empty() && configuration.http_address.empty(),
+       "controllers needs http_listen, where the other controllers read this one's status"},
       {engine.checkpoint_interval * 2 > engine.lease_duration,
        "engine.checkpoint_interval must be at most half of engine.lease_duration, because checkpoints renew the lease"},
   };
@@ -142,6 +145,12 @@ Status validate_configuration(const Configuration& configuration) {
   }
   for (const std::string& address : configuration.disks) {
     if (!address.starts_with('/')) ECVOL_RETURN_IF_ERROR(parse_nbd_disk_address(address).status());
+  }
+  for (const std::string& address : configuration.controllers) {
+    if (const Status status = parse_host_port(address).status(); !status.ok())
+      return make_error(status.code(), "controllers: {}", get_message(status));
+    if (std::ranges::count(configuration.controllers, address) > 1)
+      return make_error(ErrorCode::kInvalidArgument, "controllers: {} is listed twice", address);
   }
   const std::string& program = configuration.hook.program;
   if (!program.empty() && access(program.c_str(), X_OK) != 0) {
@@ -199,6 +208,8 @@ Result<Configuration> load_configuration(const ConfigurationSource& source) {
   for (const Assignment& assignment : assignments) ECVOL_RETURN_IF_ERROR(apply_assignment(configuration, assignment));
   if (!source.disks.empty()) configuration.disks = source.disks;
 
+  configuration.engine.controller_count = std::max<size_t>(configuration.controllers.size(), 1);
+  configuration.engine.is_light_standby = !configuration.controllers.empty();
   configuration.access.requires_tls = configuration.nbd.tls.is_required;
   // Behind a local proxy every client comes from loopback, so configuring credentials ends anonymous access.
   if (std::ranges::count(assignments, kAnonymousKey, &Assignment::key) == 0 &&

@@ -24,11 +24,13 @@ struct Configuration {
   std::string disk_psk_file;  // Empty connects to disk servers in plain text.
   std::string listen_address = "127.0.0.1:10809";
   std::string socket_path = kDefaultAdminSocketPath;
-  std::string state_directory;  // Empty selects the directory of the admin socket.
-  std::string http_address;     // Empty disables the monitoring listener.
+  std::string state_directory;           // Empty selects the directory of the admin socket.
+  std::string http_address;              // Empty disables the monitoring listener.
+  std::vector<std::string> controllers;  // The `http_address` of each controller of the set, by rank. It may be empty.
+  Duration failback_delay = 60s;         // Zero disables the failback.
   spdlog::level::level_enum log_level = spdlog::level::info;
   HookOptions hook;
-  EngineOptions engine;
+  EngineOptions engine{.client_silence_timeout = 4s};
   ResourceOptions resources;
   NbdServerOptions nbd;
   AccessPolicy access;

@@ -48,6 +48,9 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("socket", configuration.socket_path, make_text_codec()),
       bind_setting("state_directory", configuration.state_directory, make_text_codec()),
       bind_setting("http_listen", configuration.http_address, make_address_codec(/*is_empty_allowed=*/true)),
+      bind_list_setting("controllers", configuration.controllers),
+      bind_setting("rank", engine.rank, make_count_codec(0, 255)),
+      bind_setting("failback_delay", configuration.failback_delay, make_duration_codec(0s, 24h)),
 
       bind_setting("engine.io_timeout", engine.io_timeout, timeout),
       bind_setting("engine.absence_timeout", engine.absence_timeout, timeout),

@@ -9,6 +9,7 @@
 #include "admin/health.h"
 #include "base/task_group.h"
 #include "daemon/admin_api.h"
+#include "daemon/hand_over.h"
 #include "daemon/health_monitor.h"
 #include "daemon/http_server.h"
 #include "daemon/known_set_file.h"
@@ -21,6 +22,8 @@ namespace {
 
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kVolumeLoadInterval = 1s;
+// An idle connection gets a keepalive every second.
+constexpr Duration kMaxPeerSilence = 1500ms;
 
 sigset_t get_handled_signals() {
   sigset_t signals;
@@ -86,6 +89,8 @@ class Daemon {
   void check_health();
   void report_known_set_error(const Status& status);
   void limit_connection_count(const SetStatus& status);
+  void start_pool_reserver();
+  Task<> check_peers();
   void load_volumes_if_due(const SetStatus& status);
   NbdTlsOptions get_tls_options();
   Result<std::string> reload_configuration();
@@ -97,6 +102,7 @@ class Daemon {
   const uint64_t start_unix_seconds_ = std::time(nullptr);
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_configuration_loaded_ = true;
+  std::atomic<bool> is_checking_peers_ = false;
   std::mutex reload_mutex_;
   Configuration loaded_configuration_ = configuration_;  // As last loaded.
   size_t connection_limit_ = 0;
@@ -113,6 +119,7 @@ class Daemon {
   std::optional<Controller> controller_;
   std::optional<ExportProvider> export_provider_;
   std::unique_ptr<NbdServer> nbd_server_;
+  std::optional<HandOverCoordinator> hand_over_coordinator_;
   std::optional<AdminApi> admin_api_;
   std::optional<ServiceNotifier> notifier_;
   std::unique_ptr<HttpServer> admin_server_;
@@ -125,6 +132,7 @@ Daemon::~Daemon() {
   if (admin_server_) unlink(configuration_.socket_path.c_str());
   admin_server_.reset();
   monitoring_server_.reset();
+  hand_over_coordinator_.reset();
   threads_.stop_threads();
 }
 
@@ -166,8 +174,7 @@ Status Daemon::start_services() {
                    ECVOL_VERSION, format_address(nbd_address), configuration_.socket_path,
                    monitoring_listener->socket ? "HTTP on " + format_address(monitoring_listener->address) + ", " : "",
                    executors.foreground.size(), executors.destage.size(), executors.rebuild.size())});
-  pool_reserver_ = std::jthread(maintain_block_pool, configuration_.resources.reserved_pool_bytes,
-                                std::ref(checksum_cache_reserve_));
+  if (!configuration_.engine.is_light_standby) start_pool_reserver();
   controller_->start(*std::move(known_set));
   limit_connection_count(controller_->get_status());
   nbd_server_->add_listener(*std::move(nbd_listener));
@@ -176,6 +183,7 @@ Status Daemon::start_services() {
     add_monitoring_routes(*monitoring_server_);
     monitoring_server_->start_serving(*std::move(monitoring_listener));
   }
+  hand_over_coordinator_.emplace(configuration_, *controller_, threads_.get_service_loop(), event_log_);
   start_admin_server(*std::move(admin_listener), nbd_address);
 
   std::vector<Executor*> watched_executors = executors.foreground;
@@ -225,7 +233,8 @@ void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_addr
                                        .executor = threads_.get_service_loop(),
                                        .nbd_address = nbd_address,
                                        .get_tls_options = [this] { return get_tls_options(); },
-                                       .reload_configuration = [this] { return reload_configuration(); }});
+                                       .reload_configuration = [this] { return reload_configuration(); },
+                                       .hand_over = [this] { return hand_over_coordinator_->hand_over(); }});
   admin_server_ = std::make_unique<HttpServer>(HttpServer::kMaxConnectionCount);
   add_monitoring_routes(*admin_server_);
   admin_server_->Post("/v1/(.{1,64})", [this](const httplib::Request& request, httplib::Response& response) {
@@ -330,6 +339,18 @@ void Daemon::limit_connection_count(const SetStatus& status) {
                    configuration_.nbd.max_connection_count + reserved_count)});
 }
 
+void Daemon::start_pool_reserver() {
+  if (pool_reserver_.joinable()) return;
+  pool_reserver_ = std::jthread(maintain_block_pool, configuration_.resources.reserved_pool_bytes,
+                                std::ref(checksum_cache_reserve_));
+}
+
+// Requests would not show that a client is idle, or that a rate limit delays it.
+Task<> Daemon::check_peers() {
+  if (co_await nbd_server_->has_responsive_peer(kMaxPeerSilence)) controller_->record_client_contact();
+  is_checking_peers_ = false;
+}
+
 // Follows renamed and deleted volumes, and changes that committed after their request had timed out.
 void Daemon::load_volumes_if_due(const SetStatus& status) {
   const TimePoint now = std::chrono::steady_clock::now();
@@ -347,6 +368,9 @@ int Daemon::serve_until_signal() {
     notifier_->report_status(status);
     limit_connection_count(status);
     load_volumes_if_due(status);
+    if (status.is_active) start_pool_reserver();
+    if (status.is_active && !is_checking_peers_.exchange(true))
+      background_tasks_.spawn_on(threads_.get_service_loop(), check_peers());
     const int signal_number = wait_for_signal(kTickInterval);
     report_known_set_error(known_set_file_.update(controller_->get_known_set()));
     if (signal_number == SIGTERM || signal_number == SIGINT) return signal_number;

@@ -19,14 +19,20 @@ const std::string& get_volume_selector(const ExportName& export_name) {
 ExportProvider::ExportProvider(ExportServices services, AccessPolicy policy)
     : services_(std::move(services)), policy_(std::make_shared<AccessPolicy>(std::move(policy))) {}
 
+Status ExportProvider::admit_client(const NbdClientInfo& client) {
+  ECVOL_RETURN_IF_ERROR(get_policy()->admit_client(client));
+  services_.controller.record_client_contact();
+  return {};
+}
+
 Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::open_export(NbdOpenRequest request) {
-  ECVOL_CO_RETURN_IF_ERROR(get_policy()->admit_client(request.client));
+  ECVOL_CO_RETURN_IF_ERROR(admit_client(request.client));
   co_return co_await run_on(services_.control_executor, grant_access(std::move(request)));
 }
 
 Task<Result<std::vector<nbd::AttachmentEntry>>> ExportProvider::run_attachment_request(NbdClientInfo client,
                                                                                        nbd::AttachmentRequest request) {
-  ECVOL_CO_RETURN_IF_ERROR(get_policy()->admit_client(client));
+  ECVOL_CO_RETURN_IF_ERROR(admit_client(client));
   co_return co_await run_on(services_.control_executor,
                             run_agent_request(*this, std::move(client), std::move(request)));
 }
@@ -69,7 +75,7 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
 }
 
 Task<Result<std::vector<std::string>>> ExportProvider::list_exports(NbdClientInfo client) {
-  ECVOL_CO_RETURN_IF_ERROR(get_policy()->admit_client(client));
+  ECVOL_CO_RETURN_IF_ERROR(admit_client(client));
   Result<std::vector<VolumeInfo>> volumes = co_await services_.controller.list_volumes();
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
   const std::shared_ptr<const AccessPolicy> policy = get_policy();

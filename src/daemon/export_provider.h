@@ -44,6 +44,7 @@ class ExportProvider final : public NbdExportProvider {
   uint64_t get_refusal_count() const { return refusal_count_; }
 
  private:
+  Status admit_client(const NbdClientInfo& client);
   Status hide_error(const Status& error, const NbdClientInfo& client, const ExportName& export_name) const;
   // These run on the control executor.
   Task<Result<std::shared_ptr<NbdExport>>> grant_access(NbdOpenRequest request);

@@ -261,6 +261,13 @@ void Channel::enable_frequent_keepalives() {
     setsockopt(socket_.get(), IPPROTO_TCP, option, &value, sizeof(value));
 }
 
+Duration Channel::query_peer_silence() const {
+  tcp_info information{};
+  socklen_t size = sizeof(information);
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  return std::chrono::milliseconds(std::min(information.tcpi_last_ack_recv, information.tcpi_last_data_recv));
+}
+
 uint32_t Channel::query_received_segment_count() const {
   // The start of Linux's struct tcp_info, up to tcpi_segs_in, which the struct of glibc 2.36 lacks.
   std::array<uint32_t, 36> fields{};

@@ -71,6 +71,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   uint64_t get_sent_position() const { return sent_position_; }
   // How many of them the peer's kernel has acknowledged. Zero after an error.
   uint64_t query_acknowledged_position() const;
+  // The time since the peer's kernel has acknowledged data or a keepalive. Zero for a Unix socket.
+  Duration query_peer_silence() const;
   // Sends a keepalive after every second of silence. A vanished peer still has 2 minutes.
   void enable_frequent_keepalives();
   // The TCP segments that the socket has received, keepalives included. It wraps around.

@@ -115,6 +115,25 @@ class NbdServer::Implementation {
     return infos;
   }
 
+  Task<bool> has_responsive_peer(Duration max_silence) const {
+    std::vector<std::shared_ptr<Connection>> connections;
+    {
+      const std::lock_guard lock(mutex_);
+      for (const auto& [serial, connection] : connections_) {
+        if (connection->info) connections.push_back(connection);
+      }
+    }
+    for (const std::shared_ptr<Connection>& connection : connections) {
+      EventLoop* const loop = connection->loop.load();
+      const auto is_responsive = [&] {
+        return connection->loop.load() == loop && connection->channel.is_open() &&
+               connection->channel.query_peer_silence() <= max_silence;
+      };
+      if (loop != nullptr && co_await call_on(*loop, is_responsive)) co_return true;
+    }
+    co_return false;
+  }
+
   // Returns when the selected connections have ended, or at `deadline`.
   Task<> stop_connections(ConnectionFilter filter, StopMode mode, TimePoint deadline = kNoDeadline) {
     std::vector<uint64_t> serials;
@@ -301,6 +320,10 @@ void NbdServer::add_connection(FileDescriptor socket) {
 
 std::vector<NbdConnectionInfo> NbdServer::list_connections() const {
   return implementation_->list_connections();
+}
+
+Task<bool> NbdServer::has_responsive_peer(Duration max_silence) const {
+  return implementation_->has_responsive_peer(max_silence);
 }
 
 Task<> NbdServer::close_connections() {

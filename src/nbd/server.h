@@ -64,6 +64,8 @@ class NbdServer {
 
   // Connections that have completed the handshake.
   std::vector<NbdConnectionInfo> list_connections() const;
+  // Whether the peer of one of those has sent a packet within `max_silence`.
+  Task<bool> has_responsive_peer(Duration max_silence) const;
   // Closes the current connections without further replies, and keeps listening. Returns when
   // their started requests have finished and their export handles are released.
   Task<> close_connections();

@@ -42,6 +42,11 @@ def test_random_faults_through_the_agent_keep_every_promise(memory_directory):
     assert report["history"]["statistics"]["volume_read_backs"] >= 4
 
 
+def test_faults_of_whole_servers_keep_every_promise(memory_directory):
+    report = run_campaign(memory_directory / "campaign", "--servers", "--agent", "--faults", 20, "--seed", 4)
+    assert any(name.startswith("server_") for name in report["fault_counts"])
+
+
 def test_member_moves_onto_a_hot_spare(memory_directory):
     report = run_campaign(memory_directory / "campaign", "--faults", 10, "--spare-timeout", "2s")
     assert report["fault_counts"]["spare_activation"] > 0

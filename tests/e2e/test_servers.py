@@ -14,7 +14,8 @@ BENCH = BIN_DIRECTORY / "ecvol-bench"
 @pytest.fixture
 def cluster(start_cluster):
     """Member i is on server i. The controllers are on the servers 6, 0 and 1."""
-    return start_cluster("--servers", 7, "--volatile-cache", disk_size="128MiB")
+    return start_cluster("--servers", 7, "--volatile-cache", "--controller-argument=--set=failback_delay=0",
+                         disk_size="128MiB")
 
 
 def select_active_controller(cluster, excluded_servers=()):

@@ -106,7 +106,9 @@ class LargeStateLogTest : public testing::TestWithParam<uint64_t> {
   SimulatedConnector connector_{address_map_, 0};
   std::deque<DiskHandle> handles_;
   SimulatedConnector standby_connector_{address_map_, 1};
-  Standby standby_{context_.options, standby_connector_, {.addresses = {"nbd://disk0:1"}}, [](auto&&...) {}};
+  ClientContact client_contact_{Duration::zero()};
+  Standby standby_{
+      context_.options, standby_connector_, {.addresses = {"nbd://disk0:1"}}, client_contact_, [](auto&&...) {}};
   TaskGroup standby_tasks_;
   std::optional<TakeoverResult> takeover_;
 };

@@ -71,6 +71,9 @@ void add_campaign_command(CLI::App& app) {
                       "Overlap media errors on p + 1 members with absences, copies and crashes for this time")
       ->excludes(loop_option, rebuild_option);
   command.add_flag("--agent", options.has_agent, "Use ecvol-agent with TLS, and kill and pause its processes too");
+  command
+      .add_flag("--servers", options.has_servers, "Spread the set, and kill, pause, cut off and erase whole servers")
+      ->excludes(loop_option, rebuild_option);
   command.add_flag("--corruption,!--no-corruption", options.has_silent_corruption,
                    "Inject bit rot, lost writes and misdirected writes (the default)");
   command.add_option("--data", options.data_count, "Data disks")->capture_default_str();

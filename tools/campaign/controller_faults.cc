@@ -9,8 +9,7 @@ namespace ecvol::campaign {
 Status FaultInjector::disturb_controller(NodeFault fault) {
   const Result<ActiveController> controller = testbed_.find_active_controller();
   if (controller.ok()) testbed_.add_suspects(controller->status);
-  const ClusterNode node =
-      controller.ok() ? controller->node : testbed_.get_cluster().get_controllers()[random_.draw_between(0, 1)];
+  const ClusterNode node = controller.ok() ? controller->node : draw_controller();
   if (testbed_.get_node_fault(node) != NodeFault::kNone) return restore_node(node);
   if (random_.draw_chance(40)) {
     recorder_.request_large_write(random_.draw_bits());
@@ -21,6 +20,10 @@ Status FaultInjector::disturb_controller(NodeFault fault) {
                      node.name);
   ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, fault));
   if (fault == NodeFault::kKilled && random_.draw_chance(75)) ECVOL_RETURN_IF_ERROR(restore_node(node));
+  return wait_for_takeover_sometimes();
+}
+
+Status FaultInjector::wait_for_takeover_sometimes() {
   const bool can_take_over =
       testbed_.has_working_controller() && testbed_.count_suspects() <= testbed_.get_parity_count();
   if (!can_take_over || !random_.draw_chance(65)) return Status{};
@@ -37,7 +40,7 @@ Status FaultInjector::crash_during_recovery() {
   sleep_randomly(200ms);
   testbed_.log_fault("active_controller_kill", controller->node.name + " and the standby");
   for (const ClusterNode& node : nodes) ECVOL_RETURN_IF_ERROR(testbed_.set_node_fault(node, NodeFault::kKilled));
-  const ClusterNode& node = nodes[random_.draw_between(0, 1)];
+  const ClusterNode& node = draw_controller();
   const AdminClient client(node.socket_path, 1s);
   for (uint64_t count = random_.draw_between(1, 3); count > 0; --count) {
     if (random_.draw_chance(50)) ECVOL_RETURN_IF_ERROR(disconnect_random_disk());

@@ -45,6 +45,11 @@ const ClusterNode& FaultInjector::draw_disk(size_t member_index) {
                                                    : indexes[random_.draw_between(0, indexes.size() - 1)]);
 }
 
+const ClusterNode& FaultInjector::draw_controller() {
+  const std::vector<ClusterNode>& controllers = testbed_.get_cluster().get_controllers();
+  return controllers[random_.draw_between(0, controllers.size() - 1)];
+}
+
 bool FaultInjector::can_destroy_member(size_t member_index) {
   const Result<ActiveController> controller = testbed_.find_active_controller();
   if (controller.ok()) testbed_.add_suspects(controller->status);
@@ -146,6 +151,8 @@ Status FaultInjector::run_step() {
   // In turn, so that a short run has each of them.
   if (agent_ != nullptr && random_.draw_chance(30))
     ECVOL_RETURN_IF_ERROR((this->*kAgentFaults[agent_fault_count_++ % kAgentFaults.size()])());
+  if (options_.has_servers && random_.draw_chance(50))
+    return random_.draw_chance(75) ? disturb_server() : hand_over_set();
   std::vector<uint32_t> weights;
   weights.reserve(kActions.size());
   for (const Action& action : kActions) {

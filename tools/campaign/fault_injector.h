@@ -32,6 +32,7 @@ class FaultInjector {
   size_t draw_member();
   const ClusterNode& draw_disk(size_t member_index);
   const ClusterNode& get_newest_disk(size_t member_index);
+  const ClusterNode& draw_controller();
   bool can_destroy_member(size_t member_index);
   std::filesystem::path get_copy_path(size_t member_index) const;
 
@@ -46,6 +47,7 @@ class FaultInjector {
   // Sends the media-error `command` to the member's newest disk. The fault lasts at most until restore_node().
   Status make_unreadable(size_t member_index, const std::string& command);
   Status clear_disk_faults();
+  Status wait_for_takeover_sometimes();
   Status finish_episode();
 
   // Each of these does nothing if the fault does not apply in the current state.
@@ -77,6 +79,8 @@ class FaultInjector {
   Status pause_controller() { return disturb_controller(NodeFault::kPaused); }
   Status crash_during_recovery();
   Status cut_power();
+  Status disturb_server();
+  Status hand_over_set();
   Status restart_listener();
   Status kill_worker();
   Status pause_worker();

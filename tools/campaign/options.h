@@ -26,6 +26,7 @@ struct CampaignOptions {
   Duration media_error_overlap{};
   bool has_loop_devices = false;  // The disks are local block devices that hang, fail and disappear.
   bool has_agent = false;         // The clients use an ecvol-agent with TLS, whose listener and worker get faults too.
+  bool has_servers = false;       // Each disk is on a server of its own, and p + 1 of them have a ranked controller.
   bool has_silent_corruption = true;
   bool should_keep_files = false;  // They are always kept after a failure.
   std::vector<std::string> controller_arguments;

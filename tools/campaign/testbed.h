@@ -48,7 +48,7 @@ class Testbed {
   NodeFault get_node_fault(const ClusterNode& node) const;
   std::vector<ClusterNode> list_nodes() const { return cluster_.list_nodes(); }
   std::vector<ClusterNode> list_faulty_nodes() const;
-  // A faulty node can only be killed or restored (kNone), and a controller only killed or paused.
+  // A faulty node can only be killed or restored (kNone), and a controller only killed, paused or cut off.
   // `latency` is for kSlow. For kUnreadable the caller then sends the faults, and restoring the disk clears them.
   Status set_node_fault(const ClusterNode& node, NodeFault fault, Duration latency = {});
   Status kill_all_nodes();

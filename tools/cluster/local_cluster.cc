@@ -137,7 +137,14 @@ std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) co
   append(build_command_prefix("ecvold"));
   append({"--listen", node.listen_address, "--socket", node.socket_path});
   append({"--http-listen", node.http_address});
-  if (!node.server.empty()) append({"--disk-psk-file", get_key_path()});
+  if (!node.server.empty()) {
+    std::vector<std::string> http_addresses;
+    http_addresses.reserve(controllers_.size());
+    for (const ClusterNode& controller : controllers_) http_addresses.push_back(controller.http_address);
+    const auto rank = std::ranges::find(http_addresses, node.http_address) - http_addresses.begin();
+    append({"--disk-psk-file", get_key_path(), "--set", fmt::format("rank={}", rank)});
+    append({"--set", fmt::format("controllers={}", fmt::join(http_addresses, ","))});
+  }
   // The disks, and maybe other sets, share the controller's CPUs in no fixed arrangement.
   if (options_.disk_cpus.empty())
     append({"--set", "resources.pin_threads=false", "--set", "resources.background_poll_duration=0s"});

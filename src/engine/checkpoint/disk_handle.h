@@ -38,6 +38,8 @@ class DiskHandle {
   uint64_t get_size() const { return connection_->get_size(); }
   uint64_t get_reservation_key() const { return options_.reservation_key; }
   void set_timeout(Duration timeout) { options_.timeout = timeout; }
+  // read_superblock() then makes more requests, and transfers only the used blocks of each slot.
+  void skip_slot_padding() { skips_slot_padding_ = true; }
   bool is_local() const { return connection_->is_local(); }
   DriveIdentity get_drive_identity() const { return connection_->get_drive_identity(); }
   // Makes the handle one of a session's connections. A request then times out only when the disk is silent on all of

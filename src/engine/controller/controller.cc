@@ -50,7 +50,11 @@ class Controller::Implementation {
     changed_.notify_all();
     Status status;
     if (const std::shared_ptr<ActiveSet> active = active_) {
-      if (mode == StopMode::kDrain) status = co_await active->drain();
+      if (is_handing_over_ && mode == StopMode::kDrain) {
+        co_await active->get_context().scope.wait_until_stopped();
+      } else if (mode == StopMode::kDrain) {
+        status = co_await active->drain();
+      }
       active->get_context().scope.stop();
     }
     if (const std::shared_ptr<Standby> standby = standby_) co_await standby->stop();
@@ -77,6 +81,8 @@ class Controller::Implementation {
       status.is_active = false;
       status.outage_cause = OutageCause::kNone;
     }
+    status.rank = resources.options.rank;
+    status.has_handed_over = has_handed_over_;
     status.pacer = resources.pacer_settings.get_options();
     status.counters = resources.counters.get_values();
     return status;
@@ -111,7 +117,26 @@ class Controller::Implementation {
     co_return co_await active->commit_accepted_losses(deadline);
   }
 
+  Task<Status> hand_over(HandOverCause cause) {
+    const auto task_entry = tasks_.enter();
+    const auto end_term = [this, cause](const std::shared_ptr<ActiveSet>& active) { return drain_term(active, cause); };
+    const Result<uint64_t> term = co_await run_when_ready(Requirement::kService, end_term);
+    ECVOL_CO_RETURN_IF_ERROR(term.status());
+    const Duration timeout = Timeouts(resources.options).hand_over_timeout;
+    const auto has_successor = [&] {
+      return is_stopping_ || (active_ ? active_->get_context().term != *term : is_other_controller_active_);
+    };
+    co_await changed_.wait_until(has_successor, get_time() + timeout + resources.options.io_timeout);
+    if (is_other_controller_active_) co_return Status{};
+    co_return make_error(ErrorCode::kUnavailable, "no standby took over within {} s, and this controller is {}",
+                         to_seconds(timeout),
+                         is_stopping_ ? "stopping"
+                         : active_    ? "active again"
+                                      : "a standby: " + get_status().reason);
+  }
+
   ControllerResources resources;
+  ClientContact client_contact{resources.options.client_silence_timeout};
 
  private:
   template <typename Operation>
@@ -141,9 +166,35 @@ class Controller::Implementation {
     co_return co_await operation(active);
   }
 
+  // Returns the term that has ended.
+  Task<Result<uint64_t>> drain_term(std::shared_ptr<ActiveSet> active, HandOverCause cause) {
+    if (std::exchange(is_handing_over_, true)) co_return absl::FailedPreconditionError("a hand-over is in progress");
+    has_handed_over_ = cause == HandOverCause::kOperator;
+    event_handler_({EventSeverity::kInfo, "hand_over_started",
+                    has_handed_over_ ? "handing the set over at the operator's request"
+                                     : "handing the set over, because a controller of a lower rank is ready"});
+    // After an incomplete drain the successor replays the journal.
+    (co_await active->drain()).IgnoreError();
+    standby_options_.hand_over_deadline = get_time() + Timeouts(resources.options).hand_over_timeout;
+    active->get_context().scope.stop();
+    co_return active->get_context().term;
+  }
+
+  // Tells the standbys, through the checkpoints, while no client reaches this controller.
+  Task<> report_client_silence(std::shared_ptr<ActiveSet> active) {
+    Context& context = active->get_context();
+    TimePoint start_time = get_time();
+    while (co_await context.scope.sleep_for(context.timeouts.heartbeat_interval)) {
+      if (!active->is_serving()) start_time = get_time();
+      client_contact.take_sample(get_time());
+      active->get_membership().set_client_silence(client_contact.is_silent(start_time, get_time()));
+    }
+  }
+
   Task<> run() {
     while (!is_stopping_) {
-      standby_ = std::make_shared<Standby>(resources.options, resources.connector, standby_options_,
+      standby_options_.has_handed_over = has_handed_over_;
+      standby_ = std::make_shared<Standby>(resources.options, resources.connector, standby_options_, client_contact,
                                            std::bind_front(&Implementation::set_standby_status, this));
       std::optional<TakeoverResult> takeover = co_await standby_->wait_for_takeover();
       tasks_.spawn(stop_standby(std::exchange(standby_, nullptr)));
@@ -159,11 +210,14 @@ class Controller::Implementation {
     const auto active = std::make_shared<ActiveSet>(resources, takeover, event_handler_, [this] { report_state(); });
     co_await active->load_state_log(takeover);
     if (is_stopping_) co_return;
+    has_handed_over_ = false;
     set_active(active);
     resources.counters.takeovers.add();
     event_handler_({EventSeverity::kInfo, "controller_active",
                     fmt::format("this controller owns the set in term {}", takeover.term)});
     active->get_context().scope.get_tasks().spawn(report_deposition(active));
+    if (resources.options.client_silence_timeout > Duration::zero())
+      active->get_context().scope.get_tasks().spawn(report_client_silence(active));
     for (const DuplicateDisk& duplicate : takeover.duplicates) {
       const Uuid disk_uuid = takeover.newest.checkpoint.slots[duplicate.member_index].disk_uuid;
       active->get_context().scope.get_tasks().spawn(report_duplicate(active, duplicate, disk_uuid));
@@ -172,6 +226,11 @@ class Controller::Implementation {
     standby_options_.preemption_count = takeover.preemption_count + 1;
     has_served_ = false;
     co_await active->run(std::move(takeover));
+    if (std::exchange(is_handing_over_, false)) {
+      standby_options_.preemption_count = 0;
+    } else {
+      has_handed_over_ = active->get_membership().hears_no_client();
+    }
     // Two controllers that cannot serve would otherwise displace each other before either has finished its recovery.
     uint32_t& factor = standby_options_.displacement_factor;
     factor = has_served_ ? 1 : std::min(factor * (has_displaced_controller ? 2 : 1), kMaxDisplacementFactor);
@@ -208,8 +267,8 @@ class Controller::Implementation {
   Task<> report_deposition(std::shared_ptr<ActiveSet> active) {
     co_await active->get_context().scope.wait_until_stopped();
     if (is_stopping_) co_return;
-    resources.counters.depositions.add();
-    event_handler_({EventSeverity::kWarning, "controller_deposed",
+    if (!is_handing_over_) resources.counters.depositions.add();
+    event_handler_({is_handing_over_ ? EventSeverity::kInfo : EventSeverity::kWarning, "controller_deposed",
                     fmt::format("term {} has ended, and this controller is a standby", active->get_context().term),
                     EventEffect::kDeposition});
   }
@@ -297,6 +356,8 @@ class Controller::Implementation {
   bool is_other_controller_active_ = false;
   bool has_served_ = false;  // In the running or the last term.
   bool is_stopping_ = false;
+  bool is_handing_over_ = false;  // Until the end of the running term.
+  std::atomic<bool> has_handed_over_ = false;
   Notifier changed_;
   TaskGroup tasks_;
 };
@@ -361,6 +422,14 @@ void Controller::start(KnownSet known_set) {
 
 Task<Status> Controller::stop(StopMode mode) {
   return run_on(*implementation_->resources.executors.control, implementation_->stop(mode));
+}
+
+Task<Status> Controller::hand_over(HandOverCause cause) {
+  return run_on(*implementation_->resources.executors.control, implementation_->hand_over(cause));
+}
+
+void Controller::record_client_contact() {
+  implementation_->client_contact.record_contact();
 }
 
 SetStatus Controller::get_status() const {

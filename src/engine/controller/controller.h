@@ -27,6 +27,11 @@ enum class StopMode : uint8_t {
   kImmediate,  // Leaves the disks as a crash would.
 };
 
+enum class HandOverCause : uint8_t {
+  kOperator,  // The controller then follows the other standbys, until its next term.
+  kFailback,
+};
+
 // Every method is thread-safe, and a returned task may be awaited on any executor. Operations fail with kAborted unless
 // the controller is active, and with kUnavailable after the I/O timeout.
 class Controller {
@@ -41,6 +46,12 @@ class Controller {
   // Must complete before the controller is destroyed. Outstanding requests fail with kAborted. Returns an error if
   // kDrain could not record a clean stop.
   Task<Status> stop(StopMode mode);
+
+  // Ends the term as stop(kDrain) does, and becomes a standby. Returns once another controller runs. If none takes over
+  // within four leases, it fails and this one serves again.
+  Task<Status> hand_over(HandOverCause cause);
+  // An admitted client has begun a handshake, or one with a connection has sent a packet.
+  void record_client_contact();
 
   // These three need no executor and answer from memory. The status reflects every completed operation.
   SetStatus get_status() const;

@@ -135,7 +135,10 @@ struct SetStatus {
   SetState state = SetState::kStandby;
   std::string reason;      // Why the set is unavailable, recovering or standby.
   bool is_active = false;  // This controller owns the set, even if the set is unavailable.
-  std::string set_uuid;    // Empty until a superblock was read.
+  uint32_t rank = 0;
+  // It gave up its last term at the operator's request or for lack of clients, so no failback returns the set to it.
+  bool has_handed_over = false;
+  std::string set_uuid;  // Empty until a superblock was read.
   uint64_t term = 0;
   uint32_t data_count = 0;
   uint32_t parity_count = 0;

@@ -73,6 +73,15 @@ struct EngineOptions {
   // The part of the checksum log that one pass may fill with the changes of regions that it cannot merge, beyond the
   // shares of its steps. Near a quarter, a pass would make the next one due. Tests clear it to reach the limit.
   double max_unmerged_log_fraction = 0.125;
+  // Standbys take over in the order of their ranks, which are below `controller_count`.
+  uint32_t rank = 0;
+  uint32_t controller_count = 1;
+  // As a standby, it reads a twentieth as much, and takes over up to a third of a lease later. It is for the many
+  // standbys of a pod, so the daemon sets it with `controllers` (journal/ranked-controllers.md).
+  bool is_light_standby = false;
+  // After this time without Controller::record_client_contact(), a standby that clients wait for may take over. Zero is
+  // for programs that never call it.
+  Duration client_silence_timeout{};
   PacerOptions pacer;
 };
 

@@ -198,6 +198,8 @@ struct Checkpoint {
   // For a member with has_lost_fragments, either all such disks or none.
   std::vector<PreviousDiskRecord> previous_disks{};
   uint32_t feature_flags = 0;  // Stored in the slot's header. No flag is ever cleared.
+  uint32_t controller_rank = 0;
+  bool hears_no_client = false;  // A standby that clients wait for may take over (M16).
 
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.id);
@@ -220,6 +222,7 @@ struct Checkpoint {
     archive.visit_required(18, self.hash_secret);
     archive.visit_required(19, self.pending_switches);
     archive.visit_required(20, self.previous_disks);
+    archive.visit_ignorable(21, self.controller_rank, self.hears_no_client);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();

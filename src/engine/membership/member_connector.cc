@@ -133,6 +133,10 @@ Task<> MemberConnector::wait_before_retry(Search& search, std::optional<Duration
   co_await context_.scope.wait_until(
       sessions_.changed, [&] { return is_void(search); },
       std::min(retry_time, get_time() + timeouts.max_reconnect_delay));
+  // A standby may have reserved the disks to take over (M16), and a new session would preempt it.
+  const auto may_reconnect = [&] { return !table_.state.hears_no_client || sessions_.has_quorum() || is_void(search); };
+  if (session_duration && !may_reconnect())
+    co_await context_.scope.wait_until(sessions_.changed, may_reconnect, get_time() + timeouts.takeover_step);
   // While more than p members are lost, a longer delay would prolong the outage until a standby takes over.
   co_await context_.scope.wait_until(
       sessions_.changed, [&] { return is_void(search) || sessions_.has_excess_loss(); }, retry_time);

@@ -50,6 +50,12 @@ class Membership {
   BitMask get_undecided_members() const;
   BitMask get_members_with_lost_fragments() const;
   void set_recovery_blocked(bool is_blocked);
+  bool hears_no_client() const { return table_.state.hears_no_client; }
+  void set_client_silence(bool is_silent) {
+    if (std::exchange(table_.state.hears_no_client, is_silent) == is_silent) return;
+    checkpointer_.request_checkpoint(Urgency::kNow);
+    sessions_.changed.notify_all();
+  }
   // The caller requests a checkpoint for its changes.
   ScrubRecord& get_scrub_record() { return table_.state.scrub; }
   ChecksumRecord& get_checksum_record() { return table_.state.checksums; }

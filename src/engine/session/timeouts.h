@@ -37,6 +37,9 @@ struct Timeouts {
         heartbeat_interval(options.lease_duration / 5),
         usable_lease_duration(options.lease_duration * 49 / 50),
         standby_poll_interval(options.lease_duration / 16),
+        relaxed_poll_interval(options.lease_duration / 3),
+        takeover_step(2 * options.lease_duration / 5),
+        hand_over_timeout(4 * options.lease_duration),
         slow_probe_duration(options.lease_duration / 4),
         stale_probe_duration(options.lease_duration / 2),
         recent_heartbeat_duration(options.lease_duration / 3),
@@ -96,8 +99,11 @@ struct Timeouts {
   Duration heartbeat_interval;
   Duration usable_lease_duration;  // The margin covers the drift between two controllers' clocks.
   Duration standby_poll_interval;
-  Duration slow_probe_duration;   // A takeover does not wait for a disk whose superblock read takes longer,
-  Duration stale_probe_duration;  // nor for one whose last completed read is older than this.
+  Duration relaxed_poll_interval;  // Of a light standby while the heartbeats are steady. Each poll sees a new one.
+  Duration takeover_step;          // A standby waits this long for each one that precedes it.
+  Duration hand_over_timeout;      // A controller that has handed the set over waits this long for a successor.
+  Duration slow_probe_duration;    // A takeover does not wait for a disk whose superblock read takes longer,
+  Duration stale_probe_duration;   // nor for one whose last completed read is older than this.
   Duration recent_heartbeat_duration;
   Duration duplicate_probe_interval;
 

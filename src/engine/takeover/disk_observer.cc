@@ -7,6 +7,7 @@ namespace ecvol {
 DiskObserver::DiskObserver(const EngineOptions& options, DiskConnector& connector, Scope& scope)
     : options_(options), connector_(connector), scope_(scope) {
   scope_.watch(probed);
+  scope_.watch(steadiness_changed_);
 }
 
 const Observation& DiskObserver::observe_address(const std::string& address) {
@@ -23,6 +24,20 @@ bool DiskObserver::has_probed_all() const {
   return std::ranges::all_of(observations_, [](const auto& entry) { return entry.second.is_probed; });
 }
 
+void DiskObserver::set_steady(bool is_steady) {
+  if (std::exchange(is_steady_, is_steady) != is_steady) steadiness_changed_.notify_all();
+}
+
+// All disks are read at the same time. Otherwise some would look like older copies of those that are read later.
+Task<> DiskObserver::wait_for_next_poll() {
+  const bool was_steady = is_steady_;
+  const Duration interval = was_steady ? timeouts_.relaxed_poll_interval : timeouts_.standby_poll_interval;
+  const TimePoint now = get_time();
+  co_await scope_.wait_until(
+      steadiness_changed_, [&] { return was_steady && !is_steady_; },
+      now + interval - now.time_since_epoch() % interval);
+}
+
 Task<> DiskObserver::poll_disk(std::string address) {
   Observation& observation = observations_[address];
   const Duration period = timeouts_.standby_poll_interval;
@@ -30,6 +45,7 @@ Task<> DiskObserver::poll_disk(std::string address) {
     Result<DiskHandle> disk = co_await DiskHandle::open_read_only(connector_, address, options_.absence_timeout);
     Status status = disk.status();
     if (status.ok()) observation.device_path = connector_.resolve_path(address);
+    if (status.ok() && options_.is_light_standby) disk->skip_slot_padding();
     while (status.ok() && !scope_.is_stopped()) {
       const TimePoint start_time = get_time();
       Result<Superblock> superblock = co_await disk->read_superblock();
@@ -53,7 +69,11 @@ Task<> DiskObserver::poll_disk(std::string address) {
       observation.serial_number = disk->get_drive_identity().serial_number;
       observation.read_time = get_time();
       if (!std::exchange(observation.is_probed, true)) probed.notify_all();
-      co_await scope_.sleep_for(period);
+      if (options_.is_light_standby) {
+        co_await wait_for_next_poll();
+      } else {
+        co_await scope_.sleep_for(period);
+      }
     }
     observation = {.is_probed = true, .error = status};
     probed.notify_all();

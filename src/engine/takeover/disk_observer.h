@@ -37,18 +37,23 @@ class DiskObserver {
   // Starts to observe `address` if it is new. The result stays valid and current.
   const Observation& observe_address(const std::string& address);
   bool has_probed_all() const;
+  // A light standby polls less often while a controller runs steadily.
+  void set_steady(bool is_steady);
 
   // Notified after the first read of an address, and after a failure.
   Notifier probed;
 
  private:
   Task<> poll_disk(std::string address);
+  Task<> wait_for_next_poll();
 
   const EngineOptions& options_;
   const Timeouts timeouts_{options_};
   DiskConnector& connector_;
   Scope& scope_;
   std::map<std::string, Observation> observations_;
+  bool is_steady_ = false;
+  Notifier steadiness_changed_;
 };
 
 }  // namespace ecvol

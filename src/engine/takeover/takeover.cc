@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "engine/takeover/takeover_order.h"
+
 namespace ecvol {
 namespace {
 
@@ -40,10 +42,12 @@ bool holds_same_disk(const Observation& first, const Observation& second) {
          first.superblock->disk_uuid == second.superblock->disk_uuid;
 }
 
-// Whether the last change of the superblock came from a controller that can serve, or from a takeover.
-bool is_heartbeat(const Superblock& superblock, bool is_repeated) {
+// Whether the last change of the superblock came from a controller that can serve, or from a takeover. One that hears
+// no client cannot serve those that wait for this standby.
+bool is_heartbeat(const Superblock& superblock, bool is_repeated, bool has_waiting_clients) {
   const Checkpoint& checkpoint = superblock.checkpoint;
-  return superblock.promised_term > checkpoint.id.term || (checkpoint.is_stopped ? is_repeated : checkpoint.can_serve);
+  const bool can_serve = checkpoint.can_serve && !(checkpoint.hears_no_client && has_waiting_clients);
+  return superblock.promised_term > checkpoint.id.term || (checkpoint.is_stopped ? is_repeated : can_serve);
 }
 
 // Gives the disk a new nonce, which the disk's other addresses then show too, and returns it.
@@ -65,10 +69,11 @@ Task<std::optional<uint64_t>> renew_nonce(DiskConnector& connector, std::string 
 }  // namespace
 
 Standby::Standby(const EngineOptions& options, DiskConnector& connector, StandbyOptions standby_options,
-                 StatusHandler status_handler)
+                 ClientContact& client_contact, StatusHandler status_handler)
     : options_(options),
       connector_(connector),
       standby_options_(std::move(standby_options)),
+      client_contact_(client_contact),
       status_handler_(std::move(status_handler)),
       observer_(options, connector, scope_),
       trusted_addresses_(standby_options_.addresses.begin(), standby_options_.addresses.end()) {}
@@ -76,6 +81,7 @@ Standby::Standby(const EngineOptions& options, DiskConnector& connector, Standby
 Task<std::optional<TakeoverResult>> Standby::wait_for_takeover() {
   while (!scope_.is_stopped()) {
     const uint64_t ticket = observer_.probed.get_ticket();
+    client_contact_.take_sample(get_time());
     if (std::optional<TakeoverResult> takeover = co_await try_take_over()) co_return takeover;
     co_await observer_.probed.wait(ticket, get_time() + timeouts_.standby_poll_interval);
   }
@@ -318,7 +324,8 @@ Standby::Activity Standby::assess_activity(const DiskScan& scan) {
         superblock->promised_term >= newest.checkpoint.id.term &&
         (observation.is_repeated || superblock->checkpoint.id > old_id)) {
       activity.is_controller_running |= !is_stopped;
-      activity.has_heartbeat |= is_heartbeat(*superblock, observation.is_repeated);
+      activity.has_heartbeat |=
+          is_heartbeat(*superblock, observation.is_repeated, client_contact_.has_waiting_clients(get_time()));
     }
     const auto chosen = scan.assembly.disk_by_member.find(*member);
     if (chosen != scan.assembly.disk_by_member.end() && chosen->second == index) {
@@ -368,6 +375,14 @@ bool Standby::should_take_over(const Superblock& newest, const Activity& activit
   return able_time_ && get_time() - *able_time_ >= standby_options_.displacement_factor * options_.lease_duration;
 }
 
+bool Standby::is_own_turn(const Superblock& newest) {
+  if (!vacancy_time_) vacancy_time_ = get_time();
+  const uint32_t standby_count =
+      count_preceding_standbys(options_, newest.checkpoint.controller_rank, standby_options_.has_handed_over);
+  return get_time() >=
+         std::max(*vacancy_time_ + standby_count * timeouts_.takeover_step, standby_options_.hand_over_deadline);
+}
+
 std::string Standby::describe_first_error(const std::vector<std::string>& addresses) {
   Status first_error;
   for (const std::string& address : addresses) {
@@ -413,12 +428,15 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
   const Activity activity = assess_activity(scan);
   const uint64_t term = newest.checkpoint.id.term;
   if (activity.is_steady) standby_options_.preemption_count = 0;
+  observer_.set_steady(activity.is_steady && activity.has_heartbeat);
+  if (activity.is_controller_running) standby_options_.hand_over_deadline = {};
   if (blocked_id_ != newest.checkpoint.id) {
     blocked_id_.reset();
     blocking_error_ = {};
   }
   if (failed_attempt_ && failed_attempt_->checkpoint_id != newest.checkpoint.id) failed_attempt_.reset();
   if (!should_take_over(newest, activity)) {
+    vacancy_time_.reset();
     if (activity.live.get_count() < newest.layout.data_count) {
       if (activity.is_settled) report_missing_members(scan, activity);
     } else if (!blocking_error_.ok() || failed_attempt_) {
@@ -437,6 +455,10 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
       status_handler_(&newest, activity.live, Condition::kWaiting,
                       fmt::format("waiting for the lease of term {} to expire", term));
     }
+    co_return std::nullopt;
+  }
+  if (!is_own_turn(newest)) {
+    status_handler_(&newest, activity.live, Condition::kWaiting, "waiting for another standby to take over");
     co_return std::nullopt;
   }
   // Any disk that answers may hold the newest checkpoint or be a duplicate, and each probe ends within its timeout.
@@ -563,6 +585,8 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   result.state_log = std::move(loaded->state_log);
   result.old_lease_end_time = get_time();
   Checkpoint& checkpoint = result.newest.checkpoint;
+  checkpoint.controller_rank = options_.rank;
+  checkpoint.hears_no_client = false;
   const std::vector<ReservedDisks::Disk>& disks = result.reservations->get_disks();
   // With only k members, the one disk that knows the old lease may have lost its last heartbeats (P6).
   const bool has_spare_member = loaded->assembly.disk_by_member.size() > result.newest.layout.data_count;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "engine/session/context.h"
+#include "engine/takeover/client_contact.h"
 #include "engine/takeover/reserved_disks.h"
 
 namespace ecvol {
@@ -37,6 +38,10 @@ struct StandbyOptions {
   uint32_t displacement_factor = 1;
   // The takeovers and terms of this process that another controller has ended since the heartbeats were last steady.
   int64_t preemption_count = 0;
+  // This process gave up its last term at the operator's request, or because its clients could not reach it.
+  bool has_handed_over = false;
+  // Until then, or until another controller runs, the standby leaves the set to the others.
+  TimePoint hand_over_deadline{};
 };
 
 class Standby {
@@ -56,7 +61,7 @@ class Standby {
       std::function<void(const Superblock* newest, BitMask reachable, Condition condition, std::string reason)>;
 
   Standby(const EngineOptions& options, DiskConnector& connector, StandbyOptions standby_options,
-          StatusHandler status_handler);
+          ClientContact& client_contact, StatusHandler status_handler);
   // Returns nothing after stop().
   Task<std::optional<TakeoverResult>> wait_for_takeover();
   // Must complete before the standby is destroyed, and does so after the result's reservations have been released.
@@ -113,6 +118,8 @@ class Standby {
   Activity assess_activity(const DiskScan& scan);
   Duration get_preemption_backoff() const;
   bool should_take_over(const Superblock& newest, const Activity& activity);
+  // Called while this standby could take over.
+  bool is_own_turn(const Superblock& newest);
   void report_missing_members(const DiskScan& scan, const Activity& activity);
   // Returns a suffix for a reason, which is empty if none of `addresses` has failed. An unknown format comes first.
   std::string describe_first_error(const std::vector<std::string>& addresses);
@@ -126,6 +133,7 @@ class Standby {
   const Timeouts timeouts_{options_};
   DiskConnector& connector_;
   StandbyOptions standby_options_;
+  ClientContact& client_contact_;
   StatusHandler status_handler_;
   Scope scope_;
   DiskObserver observer_;
@@ -142,7 +150,8 @@ class Standby {
   // Of the last attempt from the newest checkpoint, unless another controller preempted it.
   std::optional<FailedAttempt> failed_attempt_;
   LossConsent loss_consent_;
-  std::optional<TimePoint> able_time_;  // Since when this standby reaches more than the running controller needs.
+  std::optional<TimePoint> able_time_;     // Since when this standby reaches more than the running controller needs.
+  std::optional<TimePoint> vacancy_time_;  // Since when it could take over.
 };
 
 }  // namespace ecvol

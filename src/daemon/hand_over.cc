@@ -1,0 +1,96 @@
+#include "daemon/hand_over.h"
+
+#include <absl/strings/str_join.h>
+
+#include "admin/health.h"
+
+namespace ecvol {
+namespace {
+
+constexpr Duration kPeerTimeout = 1s;
+constexpr Duration kMaxPeerPollInterval = 1s;
+constexpr Duration kMaxFailbackDelay = 24h;
+
+}  // namespace
+
+Status check_successor(const SetStatus& active, const SetStatus& standby) {
+  if (standby.set_uuid != active.set_uuid || standby.members.size() != active.members.size())
+    return make_error(ErrorCode::kFailedPrecondition, "it does not see set {}", active.set_uuid);
+  if (standby.state != SetState::kStandby || standby.term != active.term) {
+    return make_error(ErrorCode::kFailedPrecondition, "it is {} in term {}: {}", get_name(standby.state), standby.term,
+                      standby.reason);
+  }
+  for (size_t index = 0; index < active.members.size(); ++index) {
+    if (active.members[index].is_reachable && !standby.members[index].is_reachable)
+      return make_error(ErrorCode::kFailedPrecondition, "it does not reach member {}", index);
+  }
+  return {};
+}
+
+HandOverCoordinator::HandOverCoordinator(const Configuration& configuration, Controller& controller, Executor& executor,
+                                         EventLog& event_log)
+    : configuration_(configuration), controller_(controller), executor_(executor), event_log_(event_log) {
+  if (configuration.engine.rank != 0 && configuration.failback_delay > Duration::zero())
+    failback_thread_ = std::jthread(std::bind_front(&HandOverCoordinator::run_failback, this));
+}
+
+Result<SetStatus> HandOverCoordinator::query_successor(uint32_t rank, const SetStatus& own_status) const {
+  Result<SetStatus> status = AdminClient("http://" + configuration_.controllers[rank], kPeerTimeout).get_status();
+  ECVOL_RETURN_IF_ERROR(status.status());
+  if (status->rank != rank) return make_error(ErrorCode::kFailedPrecondition, "it has rank={}", status->rank);
+  ECVOL_RETURN_IF_ERROR(check_successor(own_status, *status));
+  return status;
+}
+
+Status HandOverCoordinator::hand_over() {
+  const SetStatus own_status = controller_.get_status();
+  std::vector<std::string> problems;
+  for (uint32_t rank = 0; rank < configuration_.controllers.size() && is_serving(own_status); ++rank) {
+    if (rank == configuration_.engine.rank) continue;
+    const Status status = query_successor(rank, own_status).status();
+    if (status.ok()) {
+      problems.clear();
+      break;
+    }
+    problems.push_back(fmt::format("{} (rank {}): {}", configuration_.controllers[rank], rank, get_message(status)));
+  }
+  if (!problems.empty())
+    return make_error(ErrorCode::kFailedPrecondition, "no standby is ready: {}", absl::StrJoin(problems, "; "));
+  return start_with_future(executor_, controller_.hand_over(HandOverCause::kOperator)).get();
+}
+
+std::optional<uint32_t> HandOverCoordinator::find_preferred_rank() const {
+  const SetStatus own_status = controller_.get_status();
+  if (own_status.state != SetState::kHealthy) return std::nullopt;
+  for (uint32_t rank = 0; rank < configuration_.engine.rank; ++rank) {
+    const Result<SetStatus> status = query_successor(rank, own_status);
+    if (status.ok() && !status->has_handed_over) return rank;
+  }
+  return std::nullopt;
+}
+
+void HandOverCoordinator::run_failback(const std::stop_token& stop_token) {
+  using Clock = std::chrono::steady_clock;
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  Duration delay = configuration_.failback_delay;
+  std::optional<uint32_t> preferred_rank;
+  TimePoint ready_time;  // Since when that is the preferred rank.
+  while (!stopped.wait_for(lock, stop_token, std::min(delay / 4, kMaxPeerPollInterval),
+                           [&] { return stop_token.stop_requested(); })) {
+    const std::optional<uint32_t> rank = find_preferred_rank();
+    if (std::exchange(preferred_rank, rank) != rank) ready_time = Clock::now();
+    if (!rank || Clock::now() < ready_time + delay || stop_token.stop_requested()) continue;
+    preferred_rank.reset();
+    const Status status = start_with_future(executor_, controller_.hand_over(HandOverCause::kFailback)).get();
+    // A standby may look ready and yet be unable to take over, and each attempt pauses the clients.
+    delay = status.ok() ? configuration_.failback_delay : std::min(2 * delay, kMaxFailbackDelay);
+    if (status.ok()) continue;
+    event_log_.record_event({EventSeverity::kWarning, "failback_failed",
+                             fmt::format("the set did not return to rank {}: {}; the next attempt waits for {} s",
+                                         *rank, get_message(status), to_seconds(delay))});
+  }
+}
+
+}  // namespace ecvol
