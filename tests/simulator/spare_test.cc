@@ -105,6 +105,86 @@ TEST(SpareUseTest, SparesAreFollowedWhenEveryNameShifts) {
   EXPECT_FALSE(read_superblock(blank_disk).ok());
 }
 
+// A 3+2 set under load, in which a disk with kDelay is far slower than the others.
+class SlowSpareTest : public testing::Test {
+ protected:
+  static constexpr Duration kDelay = 3ms;
+
+  SlowSpareTest() {
+    set_.create_full_volume();
+    set_.start_load();
+  }
+  static void delay_disk(SimulatedDisk& disk) {
+    disk.set_delay_function([](const OperationInfo&) { return kDelay; });
+  }
+  void wait_for_symptom(uint32_t member) {
+    set_.wait_until([&](const SetStatus& status) { return !status.members[member].failure_symptom.empty(); });
+    set_.run_for(1s);
+  }
+
+  TestSet set_{3, 2};
+};
+
+TEST_F(SlowSpareTest, SlowMemberIsCopiedOnlyToAFasterSpare) {
+  delay_disk(set_.get_disk(1));
+  SimulatedDisk& slow_spare = set_.get_cluster().get_disk(set_.get_cluster().add_disk());
+  delay_disk(slow_spare);
+  const std::string slow_address = set_.get_cluster().get_address(slow_spare);
+  set_.require_ok(set_.call(set_.get_controller().add_spare(slow_address)));
+  wait_for_symptom(1);
+  ASSERT_THAT(set_.get_status().spare_addresses, testing::ElementsAre(slow_address));
+  const std::string fast_address = set_.get_cluster().get_address(add_spare(set_));
+  set_.wait_until([&](const SetStatus& status) { return status.members[1].address == fast_address; });
+  EXPECT_EQ(set_.stop_load().error_count, 0);
+}
+
+TEST_F(SlowSpareTest, SpareThatIsSlowOnlyInServiceIsNotReplacedInTurn) {
+  const std::array spares = {&add_spare(set_), &add_spare(set_)};
+  set_.remove_member(1);
+  set_.wait_until([](const SetStatus& status) { return status.spare_addresses.size() == 1; });
+  for (SimulatedDisk* spare : spares) {
+    if (set_.get_cluster().get_address(*spare) == set_.get_status().members[1].address) delay_disk(*spare);
+  }
+  wait_for_symptom(1);
+  EXPECT_EQ(set_.get_status().spare_addresses.size(), 1);
+  EXPECT_EQ(set_.stop_load().error_count, 0);
+}
+
+// A blank disk has the name of member 0, whose own disk is not attached yet at a listed name.
+class BlankDiskTest : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(3, 2);
+    options.engine.spare_timeout = 30 * options.engine.absence_timeout;
+    return options;
+  }
+
+  BlankDiskTest() {
+    set_.create_full_volume();
+    set_.crash_controller();
+    set_.get_cluster().swap_addresses(set_.get_disk(0), blank_disk_);
+    set_.get_disk(0).power_off();
+    set_.restart_controller();
+    set_.run_for(make_options().engine.spare_timeout / 2);
+  }
+
+  TestSet set_{make_options()};
+  SimulatedDisk& blank_disk_ = set_.get_cluster().get_disk(set_.get_cluster().add_disk());
+};
+
+TEST_F(BlankDiskTest, LateMemberIsNotDisplaced) {
+  set_.get_disk(0).power_on();
+  set_.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set_.get_status().members[0].address, set_.get_cluster().get_address(set_.get_disk(0)));
+  EXPECT_FALSE(read_superblock(blank_disk_).ok());
+}
+
+TEST_F(BlankDiskTest, DeadMemberIsReplacedAfterTheSpareTimeout) {
+  set_.wait_for_state(SetState::kHealthy);
+  EXPECT_EQ(set_.get_status().counters.at("empty_disks"), 1);
+  set_.verify_volumes();
+}
+
 TEST(SpareUseTest, RemovedSpareIsNotTakenForAMissingOne) {
   TestSet set(3, 2);
   SimulatedDisk& removed_spare = add_spare(set);

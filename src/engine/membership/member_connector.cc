@@ -181,7 +181,7 @@ Task<std::vector<DiskProbe>> MemberConnector::probe_addresses(const Search& sear
 
 // Returns the newest disk with the slot's UUID at another address. A copy need not be complete, so the search fails if
 // it cannot tell the disk from a copy.
-Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search& search) {
+Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(Search& search) {
   std::set<std::string> addresses(known_addresses_.begin(), known_addresses_.end());
   for (const MemberRecord& record : table_.state.slots) addresses.insert(record.address);
   addresses.insert(table_.state.spare_addresses.begin(), table_.state.spare_addresses.end());
@@ -191,7 +191,12 @@ Task<Result<std::optional<DiskProbe>>> MemberConnector::search_disk(const Search
   for (uint32_t other = 0; other < table_.slots.size(); ++other) addresses.erase(sessions_.get_session(other).address);
 
   std::optional<DiskProbe> newest;
+  search.has_silent_address = false;
   for (DiskProbe& probe : co_await probe_addresses(search, std::move(addresses))) {
+    search.has_silent_address |= absl::IsUnavailable(probe.superblock.status()) &&
+                                 std::ranges::none_of(table_.state.slots, [&](const MemberRecord& record) {
+                                   return record.has_active_role() && record.address == probe.address;
+                                 });
     if (!is_slot_disk(search, probe)) continue;
     if (newest && is_current_slot_disk(search, *newest) && is_current_slot_disk(search, probe)) {
       // One drive may have several paths.
@@ -245,7 +250,8 @@ Task<Status> MemberConnector::connect_slot(SearchPointer search) {
 }
 
 // `probe` shows another disk, or an older copy, at the slot's address. Disks that exchange addresses do not start at
-// the same instant, so the slot's own disk is given up only after a search that starts an absence timeout later.
+// the same instant, so the slot's own disk is given up only after a search that starts an absence timeout later. If it
+// may still appear at a silent address, it gets as long as a spare would wait.
 Task<Status> MemberConnector::connect_displaced_slot(Search& search, DiskProbe probe) {
   // Another member on this address shows a higher term too, and the search may take an absence timeout.
   if (probe.superblock.ok()) ECVOL_CO_RETURN_IF_ERROR(table_.check_term(*probe.superblock));
@@ -258,13 +264,18 @@ Task<Status> MemberConnector::connect_displaced_slot(Search& search, DiskProbe p
     member.record_failure(ConnectionState::kFailed, member.get_reason(), get_time());
   }
   search.displacement_time = search.displacement_time.value_or(get_time());
-  const bool is_last_search = get_time() >= *search.displacement_time + context_.options.absence_timeout;
+  const Duration displacement_duration = get_time() - *search.displacement_time;
   Result<std::optional<DiskProbe>> result = co_await search_disk(search);
   if (is_void(search)) co_return make_void_attempt_error(search.slot);
   if (!result.ok()) co_return result.status();
   std::optional<DiskProbe>& found = *result;
   if (found && is_current_slot_disk(search, *found)) co_return co_await run_session(search, *std::move(found));
-  if (!is_last_search) co_return searching;
+  const std::string& serial_number = table_.get_member(search.slot).get_drive_identity().serial_number;
+  const bool is_same_drive = !serial_number.empty() && probe.identity.serial_number == serial_number;
+  if (displacement_duration < context_.options.absence_timeout ||
+      (search.has_silent_address && !is_same_drive && displacement_duration < context_.options.spare_timeout)) {
+    co_return searching;
+  }
   if (found && !is_slot_disk(search, probe)) {
     ECVOL_CO_RETURN_IF_ERROR(table_.check_term(*found->superblock));
     probe = *std::move(found);

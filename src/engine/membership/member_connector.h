@@ -40,7 +40,8 @@ class MemberConnector {
     Duration retry_delay{};
     TimePoint next_search_time{};
     std::optional<TimePoint> displacement_time{};  // Since when another disk, or an older copy, is at the address.
-    Result<std::string> found_address = "";        // From the last background search; the next attempt tries it first.
+    bool has_silent_address = false;         // In the last search, an address that no other disk has did not answer.
+    Result<std::string> found_address = "";  // From the last background search; the next attempt tries it first.
   };
   using SearchPointer = std::shared_ptr<Search>;
 
@@ -56,7 +57,7 @@ class MemberConnector {
   Task<> store_probe(std::string address, std::shared_ptr<std::optional<DiskProbe>> probe);
   Task<DiskProbe> probe_slot(const Search& search);
   Task<std::vector<DiskProbe>> probe_addresses(const Search& search, std::set<std::string> addresses);
-  Task<Result<std::optional<DiskProbe>>> search_disk(const Search& search);
+  Task<Result<std::optional<DiskProbe>>> search_disk(Search& search);
   Task<> search_in_background(SearchPointer search);
   Task<Status> run_session(Search& search, DiskProbe probe);
   Task<> close_after_session(const Search& search, SessionId session_id, DiskHandle& disk);

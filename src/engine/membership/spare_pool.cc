@@ -136,9 +136,12 @@ Task<> SparePool::keep_reserved(std::string address) {
     table_.reserved_spares[address] = reserved->superblock.disk_uuid;
     record_drive(address, reserved->disk.get_drive_identity(), reserved->superblock.disk_uuid);
     table_.sessions.changed.notify_all();
-    while (co_await sleep_while_listed(address, delay) &&
-           (co_await reserved->disk.write_superblock(reserved->superblock)).ok()) {
+    while (co_await sleep_while_listed(address, delay)) {
+      const TimePoint start_time = get_time();
+      if (!(co_await reserved->disk.write_superblock(reserved->superblock)).ok()) break;
+      spare.write_latency = std::min(spare.write_latency.value_or(Duration::max()), get_time() - start_time);
     }
+    spare.write_latency.reset();
     table_.reserved_spares.erase(address);
   }
   spares_.erase(address);
@@ -207,7 +210,7 @@ Result<std::string> SparePool::choose_spare(uint32_t member) const {
   uint32_t min_member_count = UINT32_MAX;
   for (const std::string& address : table_.state.spare_addresses) {
     const auto spare = spares_.find(address);
-    if (spare == spares_.end() || !spare->second.problem.ok()) continue;
+    if (spare == spares_.end() || !spare->second.problem.ok() || !is_improvement(member, spare->second)) continue;
     const uint32_t member_count = count_other_members(table_, spare->second.server, member);
     if (const Status status = check_new_server(table_, address, spare->second.server, member); !status.ok()) {
       if (!choice.ok()) choice = status;
@@ -246,6 +249,16 @@ bool SparePool::needs_copy(uint32_t member) const {
   return table_.state.spare_addresses.size() > get_problems().size() + disconnected.get_count();
 }
 
+bool SparePool::is_improvement(uint32_t member, const Spare& spare) const {
+  if (needs_spare(member)) return true;
+  const Uuid& disk_uuid = table_.state.slots[member].disk_uuid;
+  const std::optional<FailureDiagnosis> diagnosis = table_.slots[member].failure_detector.get_diagnosis(disk_uuid);
+  if (!diagnosis || !diagnosis->is_only_slow) return true;
+  // Spares of a slower model may answer fast while they are idle.
+  if (diagnosis->was_slow_from_start && used_spares_.contains(disk_uuid)) return false;
+  return spare.write_latency && 2 * *spare.write_latency < table_.slots[member].latency.mean;
+}
+
 Task<> SparePool::activate_spares() {
   std::vector<std::string>& addresses = table_.state.spare_addresses;
   while (co_await context_.scope.sleep_for(context_.timeouts.spare_poll_interval)) {
@@ -278,6 +291,7 @@ Task<Status> SparePool::activate_spare(uint32_t member, std::string address) {
   const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {.member = member});
   if (!disk_uuid.ok() || !needs_spare(member)) co_return disk_uuid.status();
   table_.assign_disk(member, *disk_uuid, address);
+  used_spares_.insert(*disk_uuid);
   context_.counters.spare_activations.add();
   context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is rebuilt onto {}", member, address);
   co_return Status{};
@@ -290,6 +304,7 @@ Task<Status> SparePool::copy_to_spare(uint32_t member, std::string address) {
   const Result<Uuid> disk_uuid = co_await claim_new_disk(table_, address, {.member = member});
   if (!disk_uuid.ok() || !needs_copy(member)) co_return disk_uuid.status();
   table_.start_copy(member, *disk_uuid, address);
+  used_spares_.insert(*disk_uuid);
   context_.emit_event(EventSeverity::kInfo, "rebuild_started", "member {} is failing, and is copied to {}", member,
                       address);
   co_return Status{};

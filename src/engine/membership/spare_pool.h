@@ -28,7 +28,8 @@ class SparePool {
  private:
   struct Spare {
     Status problem;
-    std::string server;  // As of its last reservation.
+    std::optional<Duration> write_latency;  // The lowest of its present reservation.
+    std::string server;                     // As of its last reservation.
   };
   struct ReservedSpare {
     DiskHandle disk;
@@ -52,6 +53,8 @@ class SparePool {
   Result<std::string> choose_spare(uint32_t member) const;
   void report_refused_spare(uint32_t member);
   bool needs_copy(uint32_t member) const;
+  // A member that is only slow needs a spare that is faster.
+  bool is_improvement(uint32_t member, const Spare& spare) const;
   Task<> activate_spares();
   Task<Status> activate_spare(uint32_t member, std::string address);
   Task<Status> copy_to_spare(uint32_t member, std::string address);
@@ -59,6 +62,7 @@ class SparePool {
   MemberTable& table_;
   Context& context_;
   const std::vector<std::string> known_addresses_;
+  std::set<Uuid> used_spares_;           // The disks that this controller has put into service.
   BitMask refused_members_;              // They are given up, and have been reported as unable to get a spare.
   std::map<std::string, Spare> spares_;  // Has an entry while keep_reserved() runs for the address.
 };
