@@ -58,7 +58,10 @@ class FormerDiskTest : public testing::TestWithParam<uint64_t> {
   // Members 1 and 2 are absent. Member 3 fails during their rebuild, and then their disks return.
   void return_originals_in_outage() {
     SimulatedDisk& second_original = set_.get_disk(2);
-    for (const uint32_t member : {1, 2}) set_.replace_member(member);
+    // Both rebuilds start together, so that neither ends before the third failure.
+    set_rebuild_paused(true);
+    for (const uint32_t member : {1, 2}) set_.wait_for_session(set_.replace_member(member));
+    set_rebuild_paused(false);
     for (const uint32_t member : {1, 2}) wait_for_progress(member);
     set_.get_disk(3).power_off();
     set_.wait_for_state(SetState::kUnavailable);
