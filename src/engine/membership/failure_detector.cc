@@ -26,7 +26,6 @@ void FailureDetector::add_sample(const Sample& sample, const EngineOptions& opti
   };
 
   if (sample.is_in_sync && !first_sync_time_) first_sync_time_ = now;
-  if (sample.is_slow && !first_slow_time_) first_slow_time_ = now;
   slow_start_time_ = sample.is_slow ? std::optional(slow_start_time_.value_or(now)) : std::nullopt;
   if (slow_start_time_ && now - *slow_start_time_ >= options.spare_timeout)
     record_symptom(fmt::format("has been far slower than the others for {} s", to_seconds(options.spare_timeout)), true,
@@ -53,8 +52,8 @@ void FailureDetector::add_sample(const Sample& sample, const EngineOptions& opti
   if (!diagnosis_) return;
   diagnosis_->is_recent = symptom_time_ > now - kRecentSymptomFactor * options.absence_timeout;
   diagnosis_->was_slow_from_start =
-      first_slow_time_ &&
-      *first_slow_time_ < first_sync_time_.value_or(now) + kInitialPeriodFactor * options.absence_timeout;
+      slow_start_time_ &&
+      *slow_start_time_ < first_sync_time_.value_or(now) + kInitialPeriodFactor * options.absence_timeout;
 }
 
 }  // namespace ecvol

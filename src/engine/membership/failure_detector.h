@@ -14,7 +14,7 @@ struct FailureDiagnosis {
   std::string symptom;     // Continues "member 3 ...", such as "has failed 120 reads".
   bool is_recent = false;  // The disk showed a symptom so recently that it does not count toward the redundancy.
   bool is_only_slow = false;
-  bool was_slow_from_start = false;  // It became slow within its first samples in sync, as a slower model does.
+  bool was_slow_from_start = false;  // It has been slow since its first samples in sync, as a slower model does.
 };
 
 // A value without I/O. A diagnosis lasts until the detector is reset or gets a sample of another disk.
@@ -40,7 +40,6 @@ class FailureDetector {
   std::vector<TimePoint> disconnect_times_;
   bool was_in_sync_ = false;  // Since the last of disconnect_times_.
   std::optional<TimePoint> first_sync_time_;
-  std::optional<TimePoint> first_slow_time_;
   std::optional<TimePoint> slow_start_time_;
   TimePoint symptom_time_ = TimePoint::min();
   std::optional<FailureDiagnosis> diagnosis_;
