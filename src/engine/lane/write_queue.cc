@@ -44,12 +44,17 @@ void WriteQueue::enqueue_request(WriteStream& stream, std::shared_ptr<WriteReque
     request->state = WriteRequest::State::kAborted;
     return;
   }
+  const TimePoint now = get_time();
+  if (streams_.empty()) filler_.record_empty_queue();
+  const bool was_waiting = should_wait_for_writes();
+  filler_.record_arrival(stream.client, request->writes.size(), now);
+  request->client = &stream.client;
   stream.requests.push_back(std::move(request));
   if (!std::exchange(stream.is_listed, true)) {
-    stream.turn_time = get_time();
+    stream.turn_time = now;
     streams_.push_back(&stream);
   }
-  if (std::exchange(is_sleeping_, false)) wake_.notify_all();
+  if (std::exchange(is_sleeping_, false) || (was_waiting && !should_wait_for_writes())) wake_.notify_all();
 }
 
 bool WriteQueue::try_cancel_request(WriteStream& stream, const std::shared_ptr<WriteRequest>& request) {
@@ -71,7 +76,7 @@ Task<> WriteQueue::run() {
     const Duration delay = context_.options.group_commit_delay;
     const TimePoint next_record_time =
         whole_record_time_ + delay * (budget_.is_overloaded(context_.options) ? kOverloadDelayFactor : 1);
-    const bool is_too_early = whole_record_count_ > 0 && now < next_record_time;
+    const bool is_too_early = should_wait_for_writes() && now < next_record_time;
     is_waiting_for_space_ = false;
     bool has_appended = whole_record_count_ < kMaxWholeRecordCount && !is_too_early && append_whole_record();
     if (has_appended) whole_record_time_ = now;
@@ -341,10 +346,13 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
       for (DirtyAccount* account : accounts) cache_.charge_account(*account, 1);
     }
     space_.release_reservation(reserved_count);
-    cache_.apply_record(std::move(record), accounts, get_time());
+    const TimePoint now = get_time();
+    cache_.apply_record(std::move(record), accounts, now);
     for (; request_count > 0; --request_count, submitted_.pop_front()) {
-      submitted_.front()->state = WriteRequest::State::kCommitted;
-      submitted_.front()->finished.notify_all();
+      WriteRequest& request = *submitted_.front();
+      if (request.client != nullptr) request.client->commit_time = now;
+      request.state = WriteRequest::State::kCommitted;
+      request.finished.notify_all();
     }
     if (!streams_.empty() || is_draining_) wake_.notify_all();
     on_commit_();

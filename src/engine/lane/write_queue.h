@@ -8,6 +8,7 @@
 #include "engine/journal/journal.h"
 #include "engine/journal/journal_floors.h"
 #include "engine/lane/block_cache.h"
+#include "engine/lane/record_filler.h"
 
 namespace ecvol {
 
@@ -17,12 +18,14 @@ struct WriteRequest {
 
   std::vector<BlockWrite> writes;  // Atomic. Not empty.
   State state = State::kQueued;
+  ClientPattern* client = nullptr;  // Of its stream, if it has one.
   Notifier finished;
 };
 
 // The writes of one volume, which commit in the order in which they were queued.
 struct WriteStream {
   DirtyAccount account;
+  ClientPattern client;
   std::list<std::shared_ptr<WriteRequest>> requests;
   bool is_listed = false;
   TimePoint turn_time;  // Since when its first request has waited for admission.
@@ -67,6 +70,8 @@ class WriteQueue {
     TimePoint start_time = get_time();
   };
 
+  // Until `group_commit_delay` after the last record.
+  bool should_wait_for_writes() const { return whole_record_count_ > 0 || filler_.should_wait(); }
   bool can_admit(const WriteStream& stream) const;
   uint32_t get_admission_floor(uint64_t block_count) const;
   bool try_reserve(uint64_t block_count, uint32_t floor);
@@ -102,6 +107,7 @@ class WriteQueue {
   const RecordSize record_limit_;
   const RecordSize part_limit_;
 
+  RecordFiller filler_{context_.options.group_commit_delay};
   std::deque<WriteStream*> streams_;
   std::deque<std::shared_ptr<WriteRequest>> submitted_;  // In commit order.
   std::optional<LargeRequest> large_request_;
