@@ -11,8 +11,9 @@ namespace {
 constexpr Duration kPlacementInterval = 8ms;
 // From this size on, the bytes of a group cost more than its messages, and it takes the largest width.
 constexpr uint32_t kMinFullWidthBlockCount = 48;
-// A write waits for the slowest fragment, so a small group on local drives is no wider than this.
-constexpr uint32_t kMaxLocalWidth = 4;
+// A write waits for the slowest fragment, and a rebuild lengthens the drives' queues. So while a member is out of sync,
+// a small group on local drives is no wider than this.
+constexpr uint32_t kMaxDegradedLocalWidth = 4;
 constexpr Duration kMaxRetryInterval = 20ms;
 
 BitMask get_responsive_members(const Channels& channels, TimePoint now) {
@@ -106,7 +107,7 @@ void FragmentWriter::write_group(RecordHeader record, std::vector<Block> payload
   group.header.width = choose_width(group, responsive);
   // Until its commit can be proved, a data record that is undecodable counts as torn. So it gets a spare fragment.
   const BitMask preferred = responsive - sessions_.avoided_members.load();
-  const bool has_spare = stream_ % 2 == 0 && preferred.get_count() > group.header.width + context_.layout.parity_count;
+  const bool has_spare = is_data_stream() && preferred.get_count() > group.header.width + context_.layout.parity_count;
   group.parity_count = context_.layout.parity_count + (has_spare ? 1 : 0);
   (group.header.width == 1 ? context_.counters.mirrored_records : context_.counters.wide_records).add();
   if (options.helper_channels != nullptr) {
@@ -130,7 +131,7 @@ uint32_t FragmentWriter::choose_width(const Group& group, BitMask responsive) co
   uint32_t max_width = std::clamp(std::max(preferred_count, layout.parity_count + 1) - layout.parity_count - 1,
                                   layout.get_min_wide_record_width(), layout.get_max_record_width());
   if (!group.options.is_wide && block_count < kMinFullWidthBlockCount) {
-    if (is_local) return choose_local_width(group, std::min(max_width, kMaxLocalWidth));
+    if (is_local) return choose_local_width(group, max_width);
     // The width that minimizes the cost of messages and bytes grows with the square root of the size.
     const double size_ratio = block_count / std::max(1.0, 1.0 * context_.options.max_mirrored_block_count);
     max_width = std::min(max_width, static_cast<uint32_t>(std::ceil(std::sqrt(size_ratio))));
@@ -138,14 +139,16 @@ uint32_t FragmentWriter::choose_width(const Group& group, BitMask responsive) co
   return divide_rounding_up(block_count, divide_rounding_up(block_count, max_width));
 }
 
-// The width with the fewest blocks written, where a command counts as one block (journal/local-drives.md).
+// The width with the fewest blocks written, where a command counts as half a block (journal/write-path.md).
 uint32_t FragmentWriter::choose_local_width(const Group& group, uint32_t max_width) const {
   const Layout& layout = context_.layout;
   const uint32_t block_count = group.blocks.size();
+  if (!sessions_.out_of_sync_members.load().is_empty()) max_width = std::min(max_width, kMaxDegradedLocalWidth);
+  const uint32_t parity_count = layout.parity_count + (is_data_stream() ? 1 : 0);
   return std::ranges::min(std::views::iota(1U, max_width + 1), {}, [&](uint32_t width) {
     const uint64_t column_count =
         can_slice(group.header, block_count, width) ? block_count / width : divide_rounding_up(block_count, width);
-    return (width + layout.parity_count) * (column_count + 2);
+    return (width + parity_count) * (2 * (1 + column_count) + 1);
   });
 }
 

@@ -63,6 +63,7 @@ class FragmentWriter {
     SessionId broken_session_id = kNoSession;
   };
 
+  bool is_data_stream() const { return stream_ % 2 == 0; }
   uint32_t choose_width(const Group& group, BitMask responsive) const;
   uint32_t choose_local_width(const Group& group, uint32_t max_width) const;
   void encode_group(Group& group) const;
