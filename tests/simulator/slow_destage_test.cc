@@ -1,6 +1,7 @@
 // Overload in which every disk is slow.
 #include <gtest/gtest.h>
 
+#include "engine/session/timeouts.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -98,6 +99,19 @@ TEST_F(SlowJournalTest, WritesWaitBehindOtherVolumesWithoutErrors) {
   EXPECT_GT(set_.get_scheduler().get_time() - start_time, 2 * io_timeout_);
   set_.set_delay_function(nullptr);
   set_.verify_set();
+}
+
+TEST_F(SlowJournalTest, OnlyOneOverdueWriteOfAVolumePolls) {
+  set_.run_for(io_timeout_);
+  const auto& executor =
+      static_cast<SimulatedExecutor&>(set_.call(set_.get_controller().open_volume("volume0")).value()->get_executor());
+  const uint64_t callback_count = executor.get_callback_count();
+  constexpr uint64_t kPollCount = 100;
+  set_.run_for(kPollCount * Timeouts(set_.get_cluster().get_options().engine).expiry_check_interval);
+  ASSERT_GT(results_.size() - std::ranges::count_if(results_, is_finished), 5 * kVolumeCount);
+  EXPECT_LT(executor.get_callback_count() - callback_count, 3 * kPollCount * kVolumeCount);
+  set_.set_delay_function(nullptr);
+  ASSERT_TRUE(wait_for_writes());
 }
 
 TEST_F(SlowJournalTest, OutageThatHasEndedFailsNoWrite) {

@@ -9,6 +9,7 @@
 #include "base/range_index.h"
 #include "engine/lane/lane.h"
 #include "engine/volume/extent_map.h"
+#include "engine/volume/overdue_writes.h"
 #include "engine/volume/stored_trim.h"
 #include "engine/volume/volume.h"
 #include "engine/volume/zeroed_extents.h"
@@ -229,6 +230,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::list<size_t> read_counts_{0};
   uint64_t first_read_epoch_ = 0;
   WriteStream stream_;
+  OverdueWrites overdue_writes_;
   WriteEntries entries_;  // In arrival order.
   WriteIndex entry_index_;
   WriteIndex zero_write_index_;  // The entries of kind kZeros that are not overwritten.

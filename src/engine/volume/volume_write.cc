@@ -106,11 +106,13 @@ Task<Status> VolumeState::write_range(uint64_t offset, uint64_t length, WriteSou
   entry->is_queued = true;
   --unqueued_count_;
   if (entry->changed) entry->changed->notify_all();
-  while (!request->is_finished()) {
+  if (!request->is_finished()) {
     co_await request->finished.wait(request->finished.get_ticket(),
                                     services_.sessions.get_wake_time(deadline, get_time()));
-    if (!request->is_finished() && services_.sessions.try_expire_request(deadline, get_time(), are_writes_blocked()))
-      break;
+  }
+  if (!request->is_finished()) {
+    const auto is_blocked = [this] { return are_writes_blocked(); };
+    co_await overdue_writes_.wait_for_write(services_.sessions, *request, deadline, is_blocked);
   }
   if (request->state == WriteRequest::State::kCommitted) {
     const TimePoint now = get_time();
