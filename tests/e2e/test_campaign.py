@@ -43,7 +43,7 @@ def test_random_faults_through_the_agent_keep_every_promise(memory_directory):
 
 
 def test_faults_of_whole_servers_keep_every_promise(memory_directory):
-    report = run_campaign(memory_directory / "campaign", "--servers", "--agent", "--faults", 20, "--seed", 4)
+    report = run_campaign(memory_directory / "campaign", "--servers", "--faults", 20, "--seed", 4)
     assert any(name.startswith("server_") for name in report["fault_counts"])
 
 

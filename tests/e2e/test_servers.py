@@ -6,16 +6,16 @@ import subprocess
 
 import pytest
 
+from agent import NbdError
 from harness import BIN_DIRECTORY, run_ecvol, run_program, wait_until
 
 BENCH = BIN_DIRECTORY / "ecvol-bench"
 
 
-@pytest.fixture
-def cluster(start_cluster):
+def start_spread_set(start_cluster, *settings):
     """Member i is on server i. The controllers are on the servers 6, 0 and 1."""
-    return start_cluster("--servers", 7, "--volatile-cache", "--controller-argument=--set=failback_delay=0",
-                         disk_size="128MiB")
+    arguments = [f"--controller-argument=--set={setting}" for setting in ("failback_delay=0", *settings)]
+    return start_cluster("--servers", 7, "--volatile-cache", *arguments, disk_size="128MiB")
 
 
 def select_active_controller(cluster, excluded_servers=()):
@@ -42,7 +42,10 @@ def wait_for_writes(cluster):
 
 @pytest.mark.parametrize("verb, servers", [("kill", ("server6", "server0")), ("pause", ("server6", "server1")),
                                            ("cut", ("server6", "server3")), ("erase", ("server0", "server1"))])
-def test_loss_of_two_servers_fails_no_request(cluster, agent, work_directory, verb, servers):
+def test_loss_of_two_servers_fails_no_request(start_cluster, start_agent, work_directory, verb, servers):
+    # The next test has the race between a cut-off controller's I/O timeout and the takeover.
+    cluster = start_spread_set(start_cluster, *(["engine.io_timeout=60s"] if verb == "cut" else []))
+    agent = start_agent(cluster)
     for name in ("a", "b"):
         cluster.create_volume(name, "8MiB")
     history_path = work_directory / "history"
@@ -67,7 +70,17 @@ def test_loss_of_two_servers_fails_no_request(cluster, agent, work_directory, ve
                 "--resume-timeout", "60s")
 
 
-def test_status_counts_the_servers_that_may_fail(cluster):
+@pytest.mark.xfail(strict=True, raises=NbdError, reason="the controller takes its isolation for an outage of the set")
+def test_slow_takeover_from_a_cut_off_controller_fails_no_request(start_cluster, start_agent, start_client):
+    cluster = start_spread_set(start_cluster, "engine.lease_duration=20s")
+    cluster.create_volume("db", "8MiB")
+    client = start_client(start_agent(cluster).get_uri("db"))
+    cluster.run_verb("cut", "server6")
+    client.write_value(1)
+
+
+def test_status_counts_the_servers_that_may_fail(start_cluster):
+    cluster = start_spread_set(start_cluster)
     status = cluster.get_status()
     assert [member["server"] for member in status["members"]] == [f"server{index}" for index in range(6)]
     assert "tolerates 2 more disk failures, or 2 servers" in cluster.run_admin("status").stdout
