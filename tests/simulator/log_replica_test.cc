@@ -110,7 +110,8 @@ TEST_P(SurvivingBlockTest, EachPositionAloneLoadsTheLog) {
     SCOPED_TRACE(position);
     ReplicaSet set(make_replica_options(geometry.data_count, geometry.parity_count));
     VolumeModel& volume = set.create_volume("volume", 4 * kMiB);
-    set.write_long_rows(volume);
+    // The length of a row depends on how many batches end within one checkpoint interval.
+    for (int count = 0; count < 10 && !set.has_long_row(); ++count) set.write_long_rows(volume);
     set.crash_controller();
     ASSERT_TRUE(set.has_long_row());
     set.keep_one_position(position, has_media_errors ? BlockLoss::kMediaError : BlockLoss::kFlippedBits);

@@ -80,6 +80,8 @@ TEST_P(StarvationTest, NoWriteFailsWhileOneMemberIsDeadAndAnotherIsSlow) {
   EXPECT_EQ(report.error_count, 0);
   EXPECT_GT(set.get_status().counters["journal_space_waits"], 100);
   set.get_disk(1).set_delay_function(nullptr);
+  // Otherwise the delayed writes that are still in flight get member 1 left out as soon as member 0 is in sync.
+  set.wait_until_destaged();
   set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time());
   set.get_disk(0).power_on();
   set.verify_set();
