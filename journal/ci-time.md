@@ -64,7 +64,7 @@ fails if the copy returns. Hiding the programs' `std::` symbols with a version s
 ## The simulator under TSan, and two classes of end-to-end tests
 
 The run took 815 s for the builds, the lint and the simulator, and 1,190 s for the real-time tests under TSan. All figures below are from a machine
-with a load of 50 to 110 on 32 CPUs, so **the duration of the whole run after these changes is an estimate: about 22 minutes.**
+with a load of 50 to 110 on 32 CPUs, so **the duration of the whole run after these changes is an estimate: 22 to 25 minutes.**
 
 | Change | Result |
 |---|---|
@@ -82,6 +82,7 @@ Sharing CPUs among all tests failed. With six workers on ten loaded CPUs under T
 | The capped rebuild | No controller was killed in its 20 s. |
 | The benchmark's headline and the demo | The offered load exceeded the capacity, and the rebuild hardly advanced. |
 
+The modules that check a time limit or a lease keep theirs too, although they passed on shared CPUs.
 Running the real-time tests beside the builds, with the builds at idle priority, was rejected for the same reason.
 What remains is the simulator under ASan, the lint, and the scale test of 20+4, whose 517 s bound the `cpu_bound` run under TSan.
 

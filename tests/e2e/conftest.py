@@ -16,9 +16,11 @@ from harness import CRASH_PATTERN, Cluster, NamespaceCluster, check_logs, find_l
 # These take minutes under a sanitizer. They start first, so that no worker runs one while the others are idle.
 LONGEST_TEST_NAMES = ("test_real_geometry_recovers", "test_run_measures_the_headline", "test_many_volumes_trim_at_once",
                       "test_demo_resumes_the_rebuild", "test_random_faults_keep_every_promise[1-")
-# These modules run a load against time limits or take minutes, so scripts/test gives each of their tests its own CPUs.
+# These modules check time limits or take minutes, so scripts/test gives each of their tests its own CPUs.
 CPU_BOUND_MODULE_NAMES = ("test_benchmark", "test_campaign", "test_corruption_under_load", "test_demo",
-                          "test_local_drives", "test_real_size", "test_scale", "test_slow_link")
+                          "test_hand_over", "test_http_limits", "test_local_drives", "test_order_wait",
+                          "test_overload", "test_real_size", "test_record_machines", "test_scale", "test_servers",
+                          "test_slow_link", "test_standby", "test_tenant_isolation")
 MIN_EXCLUSIVE_CPU_COUNT = 2
 SHARED_GROUP_CPU_COUNT = 4
 
