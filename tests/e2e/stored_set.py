@@ -222,7 +222,9 @@ def read_images(cluster):
 
 def start_on_images(start_cluster, images, *arguments):
     """Returns a cluster whose disks hold `images`, and whose controller is stopped."""
-    cluster = start_cluster("--extra-disks", len(images) - MEMBER_COUNT, *arguments,
+    # Most stored sets are paused without redundancy, and stay so until the test resumes the rebuild.
+    cluster = start_cluster("--extra-disks", len(images) - MEMBER_COUNT,
+                            "--controller-argument=--set=engine.unconditional_pause=true", *arguments,
                             **GEOMETRY | {"disk_size": len(images[0])})
     cluster.run_verb("down")
     cluster.delete_members_file()
