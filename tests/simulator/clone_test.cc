@@ -256,6 +256,22 @@ TEST(FreezeTest, DestagesAWriteThatArrivesMeanwhileOrRefusesIt) {
   EXPECT_THAT(write_results, testing::ElementsAre(ErrorCode::kOk, ErrorCode::kPermissionDenied));
 }
 
+TEST(FreezeTest, DoesNotWaitForThePacedRepairOfARowThatIsReadableAgain) {
+  CloneSet set;
+  set.wait_until_destaged();
+  const Home home = set.find_home(set.source, 0);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.add_read_fault(home.disk_block, 1, {});
+  EXPECT_FALSE(set.read_blocks(set.source, 0).ok());
+  set.require_ok(set.write_blocks(set.source, 0));
+  set.run_for(10s);
+  ASSERT_GT(set.get_status().undestageable_bytes, 0);
+  set.require_ok(set.get_controller().set_pacer_options({.max_bytes_per_second = 1}));
+  set.run_for(10s);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  set.freeze_and_clone();
+  set.verify_volumes();
+}
+
 TEST(FreezeTest, EndsTheReleaseOfZeroedExtents) {
   CloneSet set(make_clone_options(/*destage_delay=*/100ms));
   for (const uint64_t offset : {uint64_t{0}, kCloneExtentSize / 2})

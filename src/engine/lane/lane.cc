@@ -271,6 +271,12 @@ Task<Result<std::vector<uint64_t>>> Lane::find_undestageable_writes(std::span<co
   co_return addresses;
 }
 
+void Lane::verify_undestageable_rows(const RowPredicate& is_selected) {
+  for (const uint64_t row : cache_.get_undestageable_rows()) {
+    if (is_selected(row)) array_.verification_queue.add_row(row);
+  }
+}
+
 bool Lane::try_admit_undestageable_writes(std::span<const uint64_t> addresses) {
   const TimePoint now = get_time();
   std::erase_if(admitted_addresses_, [&](const auto& entry) {

@@ -19,6 +19,7 @@ Task<Status> VolumeState::wait_until_destaged(TimePoint deadline) {
   const RowPredicate is_own_row = [this, extents = extent_map_.list_own_extents()](uint64_t row) {
     return std::ranges::binary_search(extents, row / context_.layout.get_extent_row_count());
   };
+  lane_.verify_undestageable_rows(is_own_row);
   if (co_await lane_.wait_until_trimmed(deadline, is_own_row)) co_return Status{};
   co_return context_.make_wait_error("the destage of the volume's last writes");
 }
