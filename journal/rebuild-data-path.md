@@ -28,3 +28,39 @@ These changes are no gain of the product.
 
 A window leases the buffers of its reads. A part beyond the leases' quota, a single block and a part from a socket are copied instead, so the window has one way of decoding for any mix of them.
 Sources that all come from sockets are still added as they arrive, because those bytes are in the cache.
+
+| Rebuild without load on Zen 3, one run each | GB/s | Controller core-seconds for each GB |
+|---|---|---|
+| Buffers of each connection, sources added one by one | 2.05 | 2.77 |
+| The pool | 1.96 | 2.59 |
+| The pool, and one pass | 2.01 | 2.36 |
+
+The rate did not change, because eight emulator threads copied only 22 GB/s on that host, and 96% of their commands were late. Under the main load no gain of either change showed: the host withheld 0.1 to 1 CPU, and equal runs differed by a quarter.
+
+## The threads
+
+One run each on Zen 3, with 18 CPUs and 2 GiB disks. The host withheld 0.1 to 0.9 CPUs, so only the healthy p99 separates the rows clearly.
+
+| Foreground, destage, rebuild | GB/s | Write p99, ms | Healthy write p99, ms |
+|---|---|---|---|
+| 6, 4, 8: the proportions for disks on a network | 0.71, 0.66 | 3.8, 4.9 | 2.2, 1.6 |
+| 6, 5, 6, and a CPU for the control thread | 0.53 | 2.8 | 1.2 |
+| 7, 5, 5, and that CPU | 0.77 | 2.5 | 1.05 |
+| 8, 4, 5, and that CPU | 0.82 | 2.6 | 1.08 |
+| **8, 5, 5** | 0.91 | 1.7 | 0.80 |
+
+The roles get whole cores, by the sibling lists in sysfs. Every available guest reported one hardware thread for each core, so **that placement has only unit tests and no measurement**.
+
+## Destage batches held the windows' rows
+
+A window waits until no batch holds one of its rows. Batches went to a rebuild thread only when every destage thread had three, so those threads ran saturated beside idle ones, and their home writers fell behind.
+The rule exists for rebuild threads that share their CPUs with disk processes, which local drives do not have. These runs switched it within one controller on Emerald Rapids. The host withheld 1.5 to 3.3 CPUs, which spoils the rates and the tails, but hardly these ratios.
+
+| Batches go to | A batch holds its rows, ms | A window waits for them, ms | Rise of the backlog, MiB | GB/s |
+|---|---|---|---|---|
+| The destage threads first, four runs | 13.8 to 14.6 | 1.1 to 3.6 | 109 to 136 | 0.40 to 1.14 |
+| **All ten threads equally**, four runs | 4.3 to 7.9 | 0.1 to 1.1 | 10 to 27 | 0.49 to 1.24 |
+
+The faster runs of both rows had a latency goal of 5 ms or more windows in flight. With the former rule and that goal, the limit of two windows for each thread bound the rate.
+
+Without a visible gain, at that noise: three times as many windows in flight, windows of at most 256 KiB, windows only on rebuild threads, rebuild threads first for batches, and batches of 48 rows.
