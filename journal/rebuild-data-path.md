@@ -64,3 +64,21 @@ The rule exists for rebuild threads that share their CPUs with disk processes, w
 The faster runs of both rows had a latency goal of 5 ms or more windows in flight. With the former rule and that goal, the limit of two windows for each thread bound the rate.
 
 Without a visible gain, at that noise: three times as many windows in flight, windows of at most 256 KiB, windows only on rebuild threads, rebuild threads first for batches, and batches of 48 rows.
+
+## The distance from the roofline
+
+With the write path's changes, [the release](results-of-version-5.0.0.md#the-release) reaches 1.29 GB/s at a write p99 of 1.7 ms on Zen 3. That is 42% of the replacement's timeline.
+
+| Limit | GB/s |
+|---|---|
+| The replacement's timeline (computed) | 3.07 |
+| The emulator's copies on that host, without any load | 2.1 to 2.5 |
+| The ten CPUs of destage and rebuild: about 6 for the destage, and 2.1 for each GB/s (computed) | 1.9 |
+
+In the instrumented runs the pacer spent about half of its time decreasing for the tenants' latency. So 2.2 GB/s need a cheaper destage, and on that host a faster emulator too. Of the destage's 6 cores,
+2 are the charge for its commands, and 1.1 are copies, most of which are probably the driver's. Removing those copies is the next step.
+
+## Wrong guesses
+
+- That the decoder was the limit. It took under 1 core at 0.8 GB/s, and the gain under load came from the threads' work being spread.
+- That timings on a machine shared with builds could be kept clean by a lock. Jobs outside it spoiled two of four series, and the host the other two.

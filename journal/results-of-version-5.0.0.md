@@ -64,3 +64,23 @@ One timer profile of 836748d has 16,291 samples of the controller, during a rebu
 The set had no connected mirror and no bad block, so this is the cost of having the rules, and not of using them.
 
 4.0.0 reached 1.02 GB/s with a write p99 of 2.4 ms on [an earlier host](results-of-version-4.0.0.md), so figures from different hosts do not compare.
+
+## The release
+
+4.0.0 and the source of 4565d85 ran alternately on Zen 3, with [these commands](../docs/benchmark.md#the-main-job). The host withheld up to 0.07 CPUs from 4.0.0 and up to 0.02 from 4565d85.
+No request failed and no block was wrong. Only the local runs of 4565d85 ended with read-backs, and each checked 23 million blocks. For the new emulator, 4.0.0 got its library and `--emulator-threads 8`.
+
+| Disks and load | Version | GB/s | Write p99, ms | Healthy write p99, ms | Rise of the backlog, MiB |
+|---|---|---|---|---|---|
+| Former emulator, uniform | 4.0.0 | 0.55, 0.81, 0.95 | 4.0, 3.4, 2.4 | 3.0, 1.5, 1.0 | 4, 5, 4 |
+| New emulator, uniform | 4.0.0 | 0.07, 0.22, 0.48 | 1,275, 403, 1.8 | 1.3, 0.9, 1.2 | 557, 447, 97 |
+| | 4565d85 | 1.29, 1.13, 1.43 | 1.7, 1.7, 1.4 | 0.93, 0.87, 0.77 | 34, 27, 18 |
+| New emulator, skewed | 4.0.0 | 1.12, 1.05, 0.98 | 2.4, 2.8, 3.2 | 1.3, 1.9, 1.1 | 29, 33, 12 |
+| | 4565d85 | 1.51, 1.47, 1.45 | 3.5, 1.9, 1.7 | 1.0, 1.3, 0.9 | 3, 2, 3 |
+| New emulator, no load | 4.0.0 | 2.33, 2.46, 2.26 | | | |
+| | 4565d85 | 2.06, 2.16, 2.09 | | | |
+| Stand-in, uniform | 4.0.0 | 0.87, 1.05, 0.94 | 2.8, 2.7, 2.4 | 1.5, 1.5, 1.1 | 2, 1, 4 |
+| | 4565d85 | 1.04, 0.90, 1.02 | 2.1, 2.3, 2.0 | 1.3, 1.3, 1.3 | 2, 7, 0 |
+
+**The rebuild without load became 10% slower** on local drives. It has ten threads for windows in place of twelve, and so fewer windows in flight, but that cause was not tested.
+The CPU time of a request rose from 51 to 64 µs, as it did in earlier runs when two more foreground threads polled. The stand-in's rate is unchanged within the spread.
