@@ -45,6 +45,11 @@ TEST_F(UncachedTableTest, ReplacementIsNotDistrustedForItsPredecessorsErrors) {
   set.remove_member(0);
   set.replace_member(0);
   set.wait_for_state(SetState::kHealthy);
+  // The merge would otherwise restore the entries from the log.
+  const auto read_record = [&] { return read_superblock(set.get_disk(0))->checkpoint.checksums; };
+  for (const uint64_t head = read_record().log_head; read_record().log_tail < head; set.run_for(5ms))
+    set.require_ok(set.write_blocks(volume, 0));
+  set.wait_until_destaged();
   // One row of a region is lost, so that nothing can check the blocks whose entries it holds.
   for (const uint32_t member : {1, 2}) set.remove_member(member);
   const uint64_t region = get_volume_rows().begin / geometry.get_region_span(layout) + 1;
@@ -58,8 +63,7 @@ TEST_F(UncachedTableTest, ReplacementIsNotDistrustedForItsPredecessorsErrors) {
   EXPECT_GT(failed_count, 0);
   for (const uint32_t member : {1, 2}) set.replace_member(member);
   set.wait_for_state(SetState::kHealthy);
-  // Under some schedules the rebuild verifies those blocks again.
-  EXPECT_LE(set.get_status().bad_block_count, failed_count);
+  EXPECT_GT(set.get_status().bad_block_count, 0);
   discard_bad_blocks(set);
   set.verify_volumes();
   set.wait_until([](const SetStatus& status) { return status.checksums.state == ChecksumState::kComplete; });
