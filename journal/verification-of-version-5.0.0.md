@@ -2,13 +2,37 @@
 
 ## Random runs
 
-36,100 fresh seeds from 91000000 ran on one build, f9d537d8, whose engine is final. Three failed, [one of them](bugs/table-block-decoded-from-stale-parity.md) with lost blocks and none with a wrong answer.
+36,100 fresh seeds from 91000000 ran on f9d537d8, before clones, spread sets and the new order of repairs. Three failed, [one of them](bugs/table-block-decoded-from-stale-parity.md) with lost blocks and none with a wrong answer.
 The oracle for mirrors checked 244,040 rows that needed one.
+
+With those features, one of 5,328 seeds failed on 2854938f: a freeze timed out behind the paced repair of a row whose media errors had ended. A freeze now has such rows verified at once (`FreezeTest.DoesNotWait*`).
+Of the first 16,865 seeds from 95000000 on e5dc5c63, whose engine is final, [three failed](bugs/open-random-runs.md). None showed a wrong answer or a loss within p.
+
+## Campaigns and earlier faults
+
+Ten campaigns with `--faults 30 --media-error-overlap 12s` passed on 836748df, with 386 faults and geometries from 2+1 to 10+2.
+
+Of 90 scripts that show earlier faults of disks, 74 passed on that build, three of them without reaching their trigger. Five more passed with the programs of 1.0.0 or without labels, one tests the deleted writer rule, and ten fail on 4.0.0 too.
+Three of the 74 failed when they were repeated on f13fceb6 at a load of 50 to 90. One of those fails on 4.0.0 too under that load, and one timed out in its set-up.
+In the third, hung sectors caused an outage in one of four runs, against none of three on 4.0.0. That is not traced.
+
+## Tests of the changes for speed and repair
+
+A model that had not written them read each change, and then ran these on real processes.
+
+| Change | Test | Result |
+|---|---|---|
+| Fence index, order of submissions, filled records | Two campaigns, one on loop devices | Passed. The wider local records came later. |
+| Buffer pools | Three campaigns on loop devices, one with a drive that hangs for 20 s | Passed |
+| Order of repairs | The leading replacement dies, flaps, crawls or stutters at 70% | The other rebuild, which needs 9 s, ended after 9 to 22 s. A stuttering leader never yielded, which is fixed. |
+
+The tests of the order of repairs were not seen to fail without it, and its mutations were only checked to apply.
 
 ## Not verified
 
-- Ten campaigns with overlapping media errors, and all the scripts of earlier faults, on the final engine.
-- The cost of each rule by itself, and the cause of [the slower rebuild](results-of-version-5.0.0.md).
+- The ten campaigns and the scripts of earlier faults on the final engine.
+- The cost of each rule by itself. [The results](results-of-version-5.0.0.md) have what a profile shows.
+- The stored attachments of readers, by anyone who did not write them.
 - 200,000 writes/s and the takeover time at the real size with the replicated log. The host was too busy for either version.
 - `scripts/test-vm` on the final code. Its 23 tests passed in one run on 9b0a2730, before clones and spread sets. The agent's AppArmor rule is untested.
 - The mutations of the mirrors, and five of those of poison, were only checked to apply.

@@ -25,3 +25,4 @@ With block 1 present, it had two candidates and was unknown. With block 1 missin
 **Fix.** Every mirror with a current block counts. The entries are still recomputed at once where their rows have a spare block. The other rows have bad blocks in either case, and the `bad-block discard` that those need also gives the table row up.
 
 **Tests.** `TableMediaErrorTest.RepairKeepsTheEntriesOfAnAbsentFormerDisk`. Two tests expected the event `checksums_lost` before the discard, and now expect complete checksums after it.
+One of them then lost its bad blocks under another schedule, because the log still held every lost entry and the merge restored them. It now empties the log first.
