@@ -69,3 +69,23 @@ Untried: reading ciphertext ahead, because GnuTLS takes each record's header and
 
 Workers poll for up to 50 µs, like every event loop. Without polling, three alternating runs gave 179 to 187 µs for a read and 317 to 350 µs for a write, against 185 to 224 and 268 to 358 with it.
 200 clients at 100 requests/s took 2.94 to 3.15 cores, against 3.08 to 3.13. Neither difference exceeds the noise, so the default stays.
+
+## The rates through the agent
+
+`scripts/measure-agent` runs one fio job on one volume of a 4+2 set in memory. These are the medians and ranges of three runs of 1 s, on loopback in a virtual machine with 32 cores.
+
+| | Direct | HAProxy | Agent | Agent with TLS |
+|---|---|---|---|---|
+| Read at depth 1, µs | 146 (142–155) | 198 (183–234) | 196 (185–224) | 228 (204–268) |
+| Write at depth 1, µs | 234 (212–272) | 293 (245–326) | 293 (268–358) | 305 (301–342) |
+
+The same set passes the rates below under `ecvol-bench load --threads 1`, which checks every read. The queue depth is 256 for random 4 KiB, and 16 for sequential 1 MiB.
+
+| | Direct | Agent | Agent with TLS |
+|---|---|---|---|
+| 4 KiB reads, thousands/s | 236 (230–247) | 239 (216–250) | 164 (149–185) |
+| 4 KiB writes, thousands/s | 105 (98–113) | 104 (85–108) | 83 (78–99) |
+| 1 MiB reads, MB/s | 1,204 (992–1,273) | 1,111 (1,103–1,290) | 761 (697–869) |
+| 1 MiB writes, MB/s | 1,765 (1,715–1,837) | 1,307 (1,267–1,393) | 804 (787–909) |
+
+A worker has one thread. The workers of 200 clients with TLS take 339 MiB. They use 0.08 cores at 2 requests/s each, and 3.1 cores at 100.

@@ -212,3 +212,39 @@ the regressions, and the manual does not use them. No request failed and no bloc
 | `light_load`, GB/s | 2.65; 1.16; 0.747 | 1.29; 0.817; 0.399 |
 | Its write p99 in the rebuild, ms | 1.61; 9.96; 8.91 | 7.47; 4.98; 6.95 |
 | Its write p99 while healthy, ms | 0.336; 1.47; 3.34 | 4.85; 0.41; 1.93 |
+
+## The tables that the manual had
+
+This table and the next were last measured on version 2.0.0, whose [runs](results-of-version-2.0.0.md) had a busier host.
+They come from `ecvol-bench run --runs 1 --duration 2s --distributions uniform --skip-read-back --disk-size 2GiB --scenarios NAME`.
+The disks had 1 GiB for `eight_cpus` and `sata`, 512 MiB for `local_disk_hang` and `tls`, and 128 MiB for `slow_link`.
+A run has only 1 s of healthy load and as few as one rebuild cycle, so these percentiles are rough.
+
+| Scenario | Target | GB/s | Write p99, ms: healthy; rebuilding | Read p99, ms: healthy; rebuilding |
+|---|---|---|---|---|
+| `cursor_writer` | ≥ 1.5 GB/s, and each p99 ≤ 2 × healthy | **0.90** | 3.5; 3.2 | 2.0; 2.8 |
+| `bursts` | The same | **0.72** | 10.7; **22.5** | 5.0; 7.0 |
+| `read_bursts` | The same | **0.65** | 126; 164 | 143; 197 |
+| `database` | The same | **1.21** | 1.4; 1.9 | 1.2; 1.6 |
+| `unaligned` | The same | **1.25** | 1.4; 2.8 | 0.74; **1.6** |
+| `mixed_sizes` | The same | **1.14** | 2.5; 2.8 | 1.9; 2.4 |
+| `eight_cpus` | Write p99 ≤ 2 × healthy | 0.27 | 2.1; **10.5** | 1.7; 9.2 |
+| `sata` | The same | 0.13 | 1.2; **3.4** | 1.0; 2.4 |
+| `slow_link` | The same | 0.0085 | 12.6; 2.8 | 1.3; 4.7 |
+| `saturated` | ≥ 25% of the rate without load | 0.29, **14%** | 29; 39 | |
+| `cpu_gaps`, then with 1 CPU of gaps | Write p99 ≤ 5 ms | 0.76 | 8.3; **10.2** | 7.3; 9.2 |
+
+| Measure | Scenario | Target | Result |
+|---|---|---|---|
+| Longest request with a hung local device, ms | `local_disk_hang` | ≤ 20 | **505** |
+| Sustained writes/s with two disks lost | `sustained_degraded` | ≥ 350,000 | **218,000** |
+| Writes/s to one volume | `hot_volume` | ≥ 150,000 | **139,000** |
+| Write p50 at queue depth 1, µs | `queue_depth_one` | ≤ 100 | 90 |
+| Sequential read, GB/s | `sequential_read` | ≥ 8 | **5.53** |
+| The others' write p99 beside a bulk writer, ms | `bulk_writer` | ≤ 2 | **7.7** |
+| One volume's rate with TLS over that without; the others' write p99, ms | `tls` | ≥ 70%; ≤ 2 | **69%**; **9.4** |
+| Controller cores at 2,000 writes/s | `low_rate` | ≤ 0.3 | **0.61** |
+| Catch-up after 10 s, s; its writes over the dirty bytes | `catch_up` | ≤ 2; ≤ 1.2 | **2.8**; 1.01 |
+| Restart; takeover to the first write, s | `controller_loss` | ≤ 1.5 | 1.22; 1.01 |
+| Rebuild progress lost at a crash, s | `rebuild_crash` | ≤ 0.1 | 0.04 |
+| The slowest volume's rate over the mean; controller memory, GiB | `overload` | reported | 0.96; 3.8 |

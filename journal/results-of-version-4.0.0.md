@@ -148,3 +148,38 @@ ecvol-bench real-size --distributions uniform --interval 15s --skip-read-back --
 
 The hypervisor withheld up to 5.5 cores in the first run of 3.0.0, up to 0.6 in the first of b6e5fa2, and at most 0.08 in the others.
 The stall at the start of a rebuild is gone, and with it most of the backlog's memory. The rebuild is slower while it yields.
+
+## The tables that the manual had
+
+These two tables were [last measured](results-of-version-4.0.0.md) at commit `49afd33`, as medians of three runs under the uniform load.
+At the real size, the healthy and the rebuilding state are from `b6e5fa2`, and the other states [from `66f82ed`](results-of-version-3.0.0.md).
+
+```
+OPTIONS="--runs 1 --healthy 3s --cycles 9s --duration 4s --distributions uniform --skip-read-back"
+ecvol-bench run $OPTIONS --scenarios idle_rebuild,sequential_write,sustained,disk_outage,light_load
+ecvol-bench run $OPTIONS --disk-size 1GiB --scenarios boot_storm
+ecvol-bench real-size --distributions uniform --interval 30s --skip-read-back --store-size 1536MiB \
+    --phases healthy:15s,scrubbing:15s,degraded:20s,catching_up
+ecvol-bench real-size --distributions uniform --interval 15s --skip-read-back --store-size 1536MiB \
+    --phases healthy:30s,rebuilding:90s
+```
+
+| State of 12 × 7.68 TB | Writes/s of 150,000, worst minute | Write p99, worst minute, ms (≤ 2) | Rebuild, GB/s (≥ 2.2) | Memory beside the cache, GiB (≤ 4) |
+|---|---|---|---|---|
+| Healthy, the worse 15 of 30 s | 149,700 | 1.8 | | 2.3 |
+| Scrubbing, 15 s | 150,000 | **2.2** | | 2.4 |
+| One member absent, 20 s | 149,900 | 1.7 | | 2.6 |
+| Catching up, complete after 15 s | 150,000 | **3.2** | | 3.3 |
+| Rebuilding, the first 90 s | 150,000 | **4.0** | **0.41** | 3.0 |
+
+| Other measure | Scenario | Target | Result |
+|---|---|---|---|
+| Rebuild without load, GB/s | `idle_rebuild` | ≥ 3.2 | **2.53** |
+| Rebuild under a light load, GB/s | `light_load` | ≥ 1.5 | 2.41 |
+| Its write p99, ms | `light_load` | | 1.5 |
+| Longest request with a paused or cut-off disk, ms | `disk_outage` | ≤ 20 | 10.4 |
+| Sustained writes/s | `sustained` | ≥ 450,000 | **295,000** |
+| Their bytes written per tenant byte | `sustained` | ≤ 7 | 4.6 |
+| Sequential write, GB/s | `sequential_write` | ≥ 4 | **2.97** |
+| Write p99 in a boot storm, ms: healthy; rebuilding | `boot_storm` | ≤ 10 | 7.1; **14** |
+| Its rebuild, GB/s | `boot_storm` | | 0.38 |

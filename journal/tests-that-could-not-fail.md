@@ -65,3 +65,24 @@ Only J2, which moves a statement, and K8, which adds an include, still have two 
 
 `ValidityTest.StateLogRestoresEveryMarkAndCursor` failed 4 of 64 runs. Its random changes required every omission to succeed, although A12 refuses that of a damaged row's last redundant block.
 It now expects exactly those refusals.
+
+## Scenarios from other systems
+
+Each of these scenarios is adapted from a public bug report of another RAID or erasure-coded store.
+
+| Scenario | Test |
+|---|---|
+| Stale parity after a crash while degraded | `CrashPointTest.PartialStripeWriteIsOldOrNew` |
+| An old journal record is replayed after two crashes | `JournalTest.RecordAfterGapIsNeverReplayed` |
+| A write is in flight when the rebuild starts | `RebuildTest.DegradedWriteInFlightAtTheStartReachesTheReplacement` |
+| The fence is released early | `RebuildTest.DelayedWindowNeverOverwritesNewerData` |
+| The checkpoint is ahead of the data | `RebuildTest.CheckpointIsNeverAheadOfFlushedData` |
+| The rebuild restarts from zero | `RebuildTest.ResumesAfterRestartWithLateDisks`, `RebuildTest.FlappingDiskNeverRestartsTheRebuild` |
+| A second replacement arrives as the first completes | `RebuildTest.SecondReplacementAtCompletionIsRebuiltToo` |
+| A survivor has an unreadable block | `DamageTest.RebuildRepairsUnreadableSurvivor`, `DamageTest.RebuildContinuesPastUndecodableRow` |
+| A survivor is silently corrupt | `*ChecksumTest.RebuildDecodesAroundEveryCorruptSurvivor*` |
+| More than p disks leave and return | `MembershipTest.ServiceResumesInEveryOrderOfReturn` |
+| A disk hangs during a rebuild | `MembershipTest.UnresponsiveDiskDelaysNeitherRequestsNorCommands` |
+| Every erasure pattern of 10+2 | `ErasurePatternTest.EveryStripIsReadableAndWritable` |
+| Two controllers | `MembershipTest.OneOfTwoSimultaneousControllersServes`, `MembershipTest.DeposedControllerWritesNothingAndAnswersNoRead` |
+| Tenants and rebuild starve each other | `RebuildTest.NeitherTenantsNorRebuildStarve` |

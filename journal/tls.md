@@ -27,3 +27,14 @@ beside a TLS reader. Its p99 was about 4, 10 and 9 ms. The machine was too busy 
 
 GnuTLS now takes 18% of the server's CPU time, and all copies in user space 9%. Encrypting large replies without corking would save one of those copies,
 and was not tried, because the noise was larger than that. `nbdcopy` itself takes 0.75 s of CPU time for the 512 MiB instead of 0.23 s.
+
+## The cost on disk connections
+
+| One connection | Plain text | TLS | CPU of client + disk, plain text | With TLS |
+|---|---|---|---|---|
+| `--write --batch 16` | 330,000 requests/s | 133,000 | 1.1 + 1.9 µs for a request | 3.3 + 4.1 |
+| `--batch 16` | 327,000 requests/s | 126,000 | 1.4 + 1.7 µs for a request | 3.6 + 4.3 |
+| `--class bulk --size 1M --depth 2` | 3.7 GB/s | 0.75 | 0.19 + 0.08 s for a GB | 0.81 + 0.81 |
+
+These are medians of three alternating runs of [`disk_benchmark`](transport.md#the-cost-of-ecvol-disk) with `--poll 0` and `--psk-file`, against `ecvol-disk` on tmpfs. The
+32-vCPU virtual machine was busy with other work.

@@ -103,3 +103,21 @@ The limit is a microbenchmark that does nothing but the system calls. CPU of bot
 In a profile of batched small requests, the largest items on the disk are the page cache lookup (20%) and the copies (16%);
 `malloc` and `free` are about 5%. The largest remaining gap depends on the caller: a bulk request that finds both threads
 asleep pays for three wake-ups, so bulk requests should be large and overlap.
+
+## The cost of `ecvol-disk`
+
+Measured on a 32-vCPU AMD EPYC virtual machine with a load average of 3 to 6, over loopback, on a preallocated 1.5 GiB
+file in tmpfs. Each figure is the median of three 1 s runs of
+`build/release/test_bin/disk_benchmark nbd://HOST:PORT PID --seconds 1 ARGUMENTS`. Writes have FUA. The disk ran with
+`--poll 0` in the rows without a profile.
+
+| Profile | Arguments | Result | CPU, client + disk |
+|---|---|---|---|
+| none | `--poll 0 --write` | p50 86 µs | 32 + 39 µs per request |
+| none | `--poll 0 --write --batch 16` | 101,000 requests/s | 3.3 + 5.6 µs per request |
+| none | `--poll 0 --write --batch 64` | 215,000 requests/s | 1.4 + 3.5 µs per request |
+| none | `--poll 0 --batch 64` | 243,000 requests/s | 1.1 + 3.3 µs per request |
+| none | `--poll 0 --class bulk --size 1M --depth 2 --threads 4` | 9.9 GB/s | 0.22 + 0.20 s per GB |
+| none | the same with `--write` | 6.2 GB/s | 0.26 + 0.32 s per GB |
+| nvme | `--write` | p50 36 µs, p99 81 µs | both ends poll continuously |
+| nvme | `--poll 0 --class bulk --size 512K --threads 4 --write` | 3.49 GB/s | 0.26 + 0.39 s per GB |

@@ -1,4 +1,4 @@
-// The state machine of one slot. docs/architecture.md has its diagram.
+// The state machine of one slot.
 #pragma once
 
 #include <optional>

@@ -19,7 +19,7 @@ ecvol leads by a factor of about four or more in throughput at the peak, in late
 sequential write the two are level. Vitastor has been faster on this machine; see [Limits](#limits).
 
 One foreground thread receives all connections of an ecvol volume, and that limits the sequential write. Many volumes together reach
-about 3 GB/s. The [journal](../journal/runs-of-version-1.0.0.md#comparison-with-vitastor) has every run, with its percentiles and steal time.
+about 3 GB/s. The [journal](runs-of-version-1.0.0.md#comparison-with-vitastor) has every run, with its percentiles and steal time.
 
 ## Method
 
@@ -28,7 +28,7 @@ about 3 GB/s. The [journal](../journal/runs-of-version-1.0.0.md#comparison-with-
   scheduler autogroup.
 - **Disks.** Twelve processes, each on a preallocated 2 GiB file in `/dev/shm`, with no injected latency. A replacement is a
   sparse file for both systems. Each run creates a new set, fills the volume, and measures the healthy cases and then the rebuilds.
-- **ecvol.** A release build with the [benchmark's](benchmark.md) CPU assignment, through fio's `nbd` engine. `ecvold` has default
+- **ecvol.** A release build with the [benchmark's](../docs/benchmark.md) CPU assignment, through fio's `nbd` engine. `ecvold` has default
   settings, which pin its threads. The disks run on CPUs 14-25 with
   `--profile none --destage-threads 0 --bulk-threads 0 --poll 1ms`.
 - **Vitastor.** g++ 12 at `-O3`, ISA-L 2.30, etcd 3.4.23, through its own fio engine. Its source is unmodified; its json11
@@ -59,4 +59,4 @@ about 3 GB/s. The [journal](../journal/runs-of-version-1.0.0.md#comparison-with-
 - Vitastor recovers an object when a client writes to it, so its rebuild rate also depends on the client load.
 - ecvol can hold hundreds of MiB of writes in its journal before it destages them. Its peak runs wrote about 2 GB each.
 - tmpfs has no device latency or flush cost, and the data was not read back. For ecvol with many volumes on modelled disks, see the
-  [benchmark](benchmark.md).
+  [benchmark](../docs/benchmark.md).
