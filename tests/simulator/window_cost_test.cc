@@ -1,6 +1,9 @@
 // The reads and the simulated time that a rebuild or a scrub needs beside slow, failing and corrupt members.
 #include <gtest/gtest.h>
 
+#include <map>
+
+#include "simulator/checksum_area.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -165,6 +168,50 @@ TEST_F(WindowCostTest, ScatteredCorruptBlocksCostOnlyTheirRows) {
   set.complete_scrub();
   EXPECT_EQ(set.get_status().members[5].checksum_error_count, 0);
   set.verify_set();
+}
+
+// Half of the table's rows are unused: each region has two copies, of which the older one is zero or outdated.
+TEST(TableRebuildTest, UnusedRowsAreCheckedWithOnlyKSources) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.stripe_area_size = kMiB;
+  options.format.checksum_table = {.block_row_count = 1, .region_row_count = 1, .step_region_count = 8};
+  constexpr uint64_t kRegionCount = kMiB / kBlockSize / 4;
+  TestSet set(options);
+  set.create_full_volume();
+  set.start_load(4, 500us);
+  while (set.get_status().counters.at("merged_regions") < kRegionCount * 5 / 4) set.run_for(10ms);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+
+  const VolumeArea area(set.get_cluster());
+  std::map<uint64_t, uint32_t> read_counts;  // By disk block.
+  set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+    if (operation.traffic_class != TrafficClass::kBulk || operation.operation != DiskOperation::kRead) return;
+    for (uint64_t block = operation.first_block; block < operation.first_block + operation.block_count; ++block) {
+      if (area.is_region_block(block)) ++read_counts[block];
+    }
+  });
+  const auto rebuild_member = [&] {
+    read_counts.clear();
+    set.remove_member(1);
+    set.replace_member(1);
+    set.wait_for_member_state(1, MemberState::kInSync);
+  };
+  rebuild_member();
+  ASSERT_GE(read_counts.size(), 2 * kRegionCount);
+  for (const auto& [block, read_count] : read_counts) EXPECT_EQ(read_count, 4) << "block=" << block;
+
+  // Four of the five survivors are sources, so one of these blocks reaches the decoder and fails its check.
+  for (const auto& [block, read_count] : read_counts) {
+    for (const uint32_t member : {0, 2}) {
+      if (block % 8 == 0 && !set.get_disk(member).get_media().get_block(block))
+        set.get_disk(member).get_media().corrupt_block(block);
+    }
+  }
+  const std::set<uint64_t> corrupt_blocks = set.get_disk(0).get_media().get_damaged_blocks();
+  ASSERT_FALSE(corrupt_blocks.empty());
+  rebuild_member();
+  for (const uint64_t block : corrupt_blocks) EXPECT_GT(read_counts[block], 4) << "block=" << block;
+  set.get_cluster().remove_last_observer();
 }
 
 }  // namespace

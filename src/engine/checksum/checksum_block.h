@@ -125,7 +125,7 @@ struct RowChecksums {
   RowCheck check = RowCheck::kNone;
   bool is_loading = false;                   // For kParity: the entries will be known once the log is loaded.
   WriteVersion write_version;                // For kWriteVersion. An empty one accepts every term with its serial.
-  std::span<const HeaderMask> header_masks;  // For kWriteVersion.
+  std::span<const HeaderMask> header_masks;  // For kWriteVersion and kUnused.
   bool is_log_row = false;                   // For kWriteVersion. It may be a replicated row.
   // `entries` may be CRCs, which a stale block can match. So a match does not overrule the row's other blocks.
   bool is_unconverted = false;

@@ -132,6 +132,7 @@ std::optional<std::pair<uint64_t, uint32_t>> ChecksumTable::find_log_row(uint64_
 
 void ChecksumTable::find_write_version(uint64_t table_row, RowChecksums& checksums) const {
   checksums.check = RowCheck::kUnused;
+  checksums.header_masks = header_masks_;
   std::optional<WriteVersion> write_version;
   const auto log_row = find_log_row(table_row);
   if (log_row) {
@@ -152,7 +153,6 @@ void ChecksumTable::find_write_version(uint64_t table_row, RowChecksums& checksu
   if (!write_version) return;
   checksums.check = RowCheck::kWriteVersion;
   checksums.write_version = *write_version;
-  checksums.header_masks = header_masks_;
   checksums.is_log_row = log_row.has_value();
 }
 

@@ -7,6 +7,20 @@
 #include "engine/array/row_reader.h"
 
 namespace ecvol {
+namespace {
+
+bool can_check_row(const std::optional<RowChecksums>& checksums) {
+  return checksums && (checksums->can_verify() || checksums->check == RowCheck::kUnused);
+}
+
+// An unused row of the table has never been written, or holds an earlier write version. A wrong source would make a
+// decoded block neither.
+bool is_block_correct(const RowChecksums& checksums, BlockLocation location, const uint8_t* block) {
+  if (checksums.check != RowCheck::kUnused) return checksums.verify_block(location, block);
+  return is_all_zero({block, kBlockSize}) || verify_write_version(location, checksums.header_masks, block);
+}
+
+}  // namespace
 
 StreamedWindow::StreamedWindow(Array& array, Channels& channels, RowRange rows, std::vector<WindowTarget> targets,
                                std::shared_ptr<SpareBuffers> spare_buffers)
@@ -75,8 +89,7 @@ Task<> StreamedWindow::load_checksums() {
   std::vector<uint64_t> rows(rows_.get_count());
   std::iota(rows.begin(), rows.end(), rows_.begin);
   checksums_ = co_await read_checksums(array_, channels_, rows);
-  is_abandoned_ |=
-      !std::ranges::all_of(checksums_, [](const auto& checksums) { return checksums && checksums->can_verify(); });
+  is_abandoned_ |= !std::ranges::all_of(checksums_, can_check_row);
   if (is_abandoned_) co_return answered_.notify_all();
   for (const auto& [location, hash] : early_blocks_) {
     // The general window checks a row of the table that shares its window with rows of volumes.
@@ -200,7 +213,7 @@ void StreamedWindow::check_blocks(RowRange rows, uint32_t position, const uint8_
   for (uint64_t row = rows.begin; row < rows.end; ++row, blocks += kBlockSize) {
     if (checksums_.empty()) {
       early_blocks_.push_back({{row, position}, array_.context.hash.hash_block(blocks)});
-    } else if (!checksums_[row - rows_.begin]->verify_block({row, position}, blocks)) {
+    } else if (!is_block_correct(*checksums_[row - rows_.begin], {row, position}, blocks)) {
       is_row_wrong_[row - rows_.begin] = true;
     }
   }
