@@ -54,6 +54,7 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
   BlockDeviceConnection(const OpenDevice& device, const DiskConnectOptions& options)
       : size_(device.get_size()),
         identity_(device.get_identity()),
+        chunk_layout_(device.get_chunk_layout()),
         is_writable_(options.access != DiskAccess::kReadOnly),
         zero_sizer_(options.timeout) {}
   ~BlockDeviceConnection() override { close(); }
@@ -121,6 +122,7 @@ class BlockDeviceConnection final : public DiskConnection, public DeviceQueue::L
   Executor& executor_ = Executor::get_current();
   const uint64_t size_;
   const DriveIdentity identity_;
+  const ChunkLayout chunk_layout_;
   const bool is_writable_;
   DeviceQueue::Pointer queue_;  // Null once the connection has failed with `failure_`.
   Status failure_;
@@ -214,8 +216,9 @@ SlotKind BlockDeviceConnection::choose_slot_kind(const Job& job) const {
 void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind kind) {
   const DiskRequest& request = *job.request;
   const bool is_zeroing = kind == SlotKind::kZeroing;
-  const uint64_t length =
+  uint64_t length =
       std::min(job.remaining_length, is_zeroing ? zero_sizer_.get_length() : DeviceQueue::kMaxTransferSize);
+  if (request.operation == DiskOperation::kWrite) length = chunk_layout_.limit_length(job.offset, length);
   slot.command.operation = get_command_operation(request);
   slot.command.offset = job.offset;
   slot.command.length = length;

@@ -27,8 +27,7 @@ DeviceZeroer::DeviceZeroer(int descriptor) : descriptor_(descriptor) {
 
 int DeviceZeroer::zero_range(uint64_t offset, uint64_t length) {
   if (is_parallel_ && send_nvme_commands(offset, length)) return 0;
-  // Passthrough needs CAP_SYS_ADMIN. If it failed for another reason, the kernel's command reports the errno.
-  is_parallel_ = false;
+  // The kernel's command is retried, and reports a lasting failure as an errno.
   // On a block device, FALLOC_FL_PUNCH_HOLE is not a discard: it is the write-zeroes command, and fails on a device
   // without one. FALLOC_FL_ZERO_RANGE then makes the kernel write zero pages.
   for (const int mode : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
@@ -38,22 +37,32 @@ int DeviceZeroer::zero_range(uint64_t offset, uint64_t length) {
   return errno;
 }
 
+bool DeviceZeroer::run_passthrough(unsigned long request, nvme_passthru_cmd command) {
+  const int result = ioctl(descriptor_, request, &command);
+  if (is_passthrough_refused(result, errno)) is_parallel_ = false;
+  return result == 0;
+}
+
 // With extended LBAs, sysfs shows no integrity format although reads verify the protection information.
-std::optional<ProtectionType> DeviceZeroer::read_protection_type() const {
+std::optional<ProtectionType> DeviceZeroer::read_protection_type() {
+  const std::lock_guard lock(identify_mutex_);
   alignas(kBlockSize) NamespaceDescription description{};
-  nvme_passthru_cmd command = make_identify_command(namespace_id_, description);
-  if (ioctl(descriptor_, NVME_IOCTL_ADMIN_CMD, &command) != 0) return std::nullopt;
-  return reads_deallocated_blocks_as_zeros(description) ? decode_protection_type(description) : std::nullopt;
+  if (!protection_type_ && run_passthrough(NVME_IOCTL_ADMIN_CMD, make_identify_command(namespace_id_, description))) {
+    if (reads_deallocated_blocks_as_zeros(description)) protection_type_ = decode_protection_type(description);
+    if (!protection_type_) is_parallel_ = false;
+  }
+  return protection_type_;
 }
 
 bool DeviceZeroer::send_nvme_commands(uint64_t offset, uint64_t length) {
   // The constructor must not wait for the drive.
-  std::call_once(identify_flag_, [this] { protection_type_ = read_protection_type(); });
-  if (!protection_type_) return false;
+  const std::optional<ProtectionType> protection_type = read_protection_type();
+  if (!protection_type) return false;
   for (const uint64_t end = offset + length; offset < end; offset += max_command_size_) {
-    nvme_passthru_cmd command = make_write_zeroes_command(namespace_id_, *protection_type_, offset / sector_size_,
-                                                          std::min(max_command_size_, end - offset) / sector_size_);
-    if (ioctl(descriptor_, NVME_IOCTL_IO_CMD, &command) != 0) return false;
+    const nvme_passthru_cmd command =
+        make_write_zeroes_command(namespace_id_, *protection_type, offset / sector_size_,
+                                  std::min(max_command_size_, end - offset) / sector_size_);
+    if (!run_passthrough(NVME_IOCTL_IO_CMD, command)) return false;
   }
   return true;
 }

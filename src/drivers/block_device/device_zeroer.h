@@ -19,15 +19,17 @@ class DeviceZeroer {
   int zero_range(uint64_t offset, uint64_t length);
 
  private:
-  std::optional<ProtectionType> read_protection_type() const;
+  bool run_passthrough(unsigned long request, nvme_passthru_cmd command);
+  std::optional<ProtectionType> read_protection_type();
   bool send_nvme_commands(uint64_t offset, uint64_t length);
 
   const int descriptor_;
   uint32_t namespace_id_ = 0;
   uint64_t sector_size_ = 0;
   uint64_t max_command_size_ = 0;
-  std::once_flag identify_flag_;
-  std::optional<ProtectionType> protection_type_;  // Empty if only the kernel can zero the namespace.
+  std::mutex identify_mutex_;
+  std::optional<ProtectionType>
+      protection_type_;                    // Empty until it is read, or if only the kernel can zero the namespace.
   std::atomic<bool> is_parallel_ = false;  // The device is a whole NVMe namespace that accepts passthrough commands.
 };
 

@@ -29,8 +29,7 @@ std::string find_slot(const fs::path& device_directory, const fs::path& sysfs_di
 }  // namespace
 
 DriveIdentity read_drive_identity(dev_t device_number, const fs::path& sysfs_directory) {
-  fs::path disk = get_device_directory(device_number, sysfs_directory);
-  if (!read_attribute(disk / "partition").empty()) disk /= "..";
+  const fs::path disk = find_drive_directory(get_device_directory(device_number, sysfs_directory));
   const fs::path device = disk / "device";
   // NVMe has the first attribute, and SCSI and SATA have the second.
   std::string serial_number = read_attribute(device / "serial");

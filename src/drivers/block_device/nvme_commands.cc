@@ -1,6 +1,7 @@
 #include "drivers/block_device/nvme_commands.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/buffer.h"
 
@@ -64,6 +65,14 @@ nvme_passthru_cmd make_write_zeroes_command(uint32_t namespace_id, ProtectionTyp
   // Linux's reads expect the low 32 bits of the sector number as the reference tag.
   if (protection_type != ProtectionType::kType3) command.cdw14 = command.cdw10;
   return command;
+}
+
+bool is_passthrough_refused(int result, int error_number) {
+  constexpr int kStatusMask = 0x7ff;  // The status code and its type.
+  constexpr int kInvalidOpcode = 1;
+  constexpr int kInvalidField = 2;
+  if (result >= 0) return (result & kStatusMask) == kInvalidOpcode || (result & kStatusMask) == kInvalidField;
+  return error_number == EACCES || error_number == EPERM || error_number == ENOTTY || error_number == EINVAL;
 }
 
 }  // namespace ecvol

@@ -26,5 +26,8 @@ std::optional<ProtectionType> decode_protection_type(const NamespaceDescription&
 // The command of Linux's nvme_setup_write_zeroes(), with the deallocate bit.
 nvme_passthru_cmd make_write_zeroes_command(uint32_t namespace_id, ProtectionType protection_type,
                                             uint64_t first_sector, uint64_t sector_count);
+// Whether every later passthrough command would fail like the one whose ioctl returned `result`, with `error_number` if
+// that is negative. Linux does not retry passthrough commands, so a reset or a path error fails one too.
+bool is_passthrough_refused(int result, int error_number);
 
 }  // namespace ecvol

@@ -46,7 +46,7 @@ Result<std::shared_ptr<OpenDevice>> OpenDevice::create(FileDescriptor descriptor
   }
   if (is_writable && is_read_only != 0) return make_open_error(EROFS);
   return std::make_shared<OpenDevice>(std::move(descriptor), size - size % kBlockSize,
-                                      read_drive_identity(device_number));
+                                      read_drive_identity(device_number), read_chunk_layout(device_number));
 }
 
 bool OpenDevice::has_shrunk() const {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/notifier.h"
+#include "drivers/block_device/chunk_layout.h"
 #include "engine/disk/disk.h"
 #include "io/file_descriptor.h"
 
@@ -25,12 +26,13 @@ class OpenDevice {
  public:
   // Checks that `descriptor` is a usable device with `device_number`.
   static Result<std::shared_ptr<OpenDevice>> create(FileDescriptor descriptor, dev_t device_number, bool is_writable);
-  OpenDevice(FileDescriptor descriptor, uint64_t size, DriveIdentity identity)
-      : descriptor_(std::move(descriptor)), size_(size), identity_(std::move(identity)) {}
+  OpenDevice(FileDescriptor descriptor, uint64_t size, DriveIdentity identity, ChunkLayout chunk_layout)
+      : descriptor_(std::move(descriptor)), size_(size), identity_(std::move(identity)), chunk_layout_(chunk_layout) {}
 
   int get_descriptor() const { return descriptor_.get(); }
   uint64_t get_size() const { return size_; }
   const DriveIdentity& get_identity() const { return identity_; }
+  ChunkLayout get_chunk_layout() const { return chunk_layout_; }
   // Whether the device is now smaller than get_size(), or its size cannot be read.
   bool has_shrunk() const;
 
@@ -49,6 +51,7 @@ class OpenDevice {
   const FileDescriptor descriptor_;
   const uint64_t size_;
   const DriveIdentity identity_;
+  const ChunkLayout chunk_layout_;
   std::mutex mutex_;  // Guards `key_`, and changes of `generation_`.
   uint64_t key_ = 0;  // Zero until the older generations have drained, so that nothing joins before then.
   std::atomic<uint64_t> generation_ = 0;

@@ -35,4 +35,9 @@ inline std::string read_attribute(const std::filesystem::path& path, size_t offs
   return std::string(absl::StripAsciiWhitespace(text));
 }
 
+// The directory of a partition's drive, or `device_directory` itself.
+inline std::filesystem::path find_drive_directory(const std::filesystem::path& device_directory) {
+  return read_attribute(device_directory / "partition").empty() ? device_directory : device_directory / "..";
+}
+
 }  // namespace ecvol

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "drivers/block_device/chunk_layout.h"
 #include "drivers/block_device/other_paths.h"
 
 namespace ecvol {
@@ -43,6 +44,24 @@ TEST_F(DriveIdentityTest, FindsTheEnclosureBayOfAScsiPartition) {
   std::filesystem::create_directories(sysfs_directory / "dev/block");
   std::filesystem::create_directory_symlink("../../block/sda/sda1", sysfs_directory / "dev/block/8:1");
   EXPECT_EQ(read_drive_identity(makedev(8, 1), sysfs_directory), (DriveIdentity{"ST8000NM0075", "ZA1234", "Slot 04"}));
+}
+
+TEST_F(DriveIdentityTest, PartitionHasTheChunkBoundariesOfItsDrive) {
+  write_attribute("block/nvme0n1/queue/chunk_sectors", "256\n");
+  write_attribute("block/nvme0n1/nvme0n1p1/partition", "1\n");
+  write_attribute("block/nvme0n1/nvme0n1p1/start", "2056\n");
+  std::filesystem::create_directories(sysfs_directory / "dev/block");
+  std::filesystem::create_directory_symlink("../../block/nvme0n1", sysfs_directory / "dev/block/259:0");
+  std::filesystem::create_directory_symlink("../../block/nvme0n1/nvme0n1p1", sysfs_directory / "dev/block/259:1");
+  const auto limit_length = [&](int minor_number, uint64_t offset) {
+    return read_chunk_layout(makedev(259, minor_number), sysfs_directory).limit_length(offset, 16 * kKiB);
+  };
+  EXPECT_EQ(limit_length(0, 120 * kKiB), 8 * kKiB);
+  EXPECT_EQ(limit_length(0, 128 * kKiB), 16 * kKiB);
+  EXPECT_EQ(limit_length(1, 120 * kKiB), 4 * kKiB);
+  EXPECT_EQ(limit_length(2, 120 * kKiB), 16 * kKiB);
+  write_attribute("block/nvme0n1/nvme0n1p1/start", "63\n");
+  EXPECT_EQ(limit_length(1, 92 * kKiB), 16 * kKiB);
 }
 
 TEST_F(DriveIdentityTest, IsEmptyForADeviceWithoutAttributes) {

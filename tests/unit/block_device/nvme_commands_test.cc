@@ -21,6 +21,16 @@ TEST(NvmeCommandsTest, WriteZeroesGeneratesProtectionInformationAsLinuxDoes) {
   }
 }
 
+TEST(NvmeCommandsTest, TransientErrorDoesNotEndPassthrough) {
+  constexpr int kDoNotRetry = 0x4000;
+  constexpr int kHostAborted = 0x371;
+  constexpr int kNamespaceNotReady = 0x82;
+  for (const int result : {0, kHostAborted, kNamespaceNotReady}) EXPECT_FALSE(is_passthrough_refused(result, EACCES));
+  for (const int error_number : {EINTR, EIO, EWOULDBLOCK}) EXPECT_FALSE(is_passthrough_refused(-1, error_number));
+  for (const int result : {1, kDoNotRetry | 2}) EXPECT_TRUE(is_passthrough_refused(result, 0));
+  for (const int error_number : {EACCES, ENOTTY}) EXPECT_TRUE(is_passthrough_refused(-1, error_number));
+}
+
 NamespaceDescription make_description(uint8_t flbas, uint8_t dps, size_t format_index, uint8_t metadata_size) {
   NamespaceDescription description{};
   description[26] = flbas;
