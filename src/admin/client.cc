@@ -1,11 +1,14 @@
 #include "admin/client.h"
 
+#include <fcntl.h>
 #include <httplib.h>
 
 #include <csignal>
 #include <thread>
 
 #include "admin/health.h"
+#include "credentials/credential_files.h"
+#include "io/socket.h"
 
 namespace ecvol {
 namespace {
@@ -67,45 +70,90 @@ Duration choose_poll_interval(const SetStatus& status) {
   return is_end_distant ? 50ms : 2ms;
 }
 
-httplib::Client make_http_client(const std::string& endpoint, Duration timeout) {
-  const bool is_url = endpoint.starts_with("http://");
-  httplib::Client client =
-      is_url ? httplib::Client(endpoint.substr(0, endpoint.find_last_not_of('/') + 1)) : httplib::Client(endpoint, 80);
-  if (!is_url) {
-    client.set_address_family(AF_UNIX);
-    client.set_default_headers({{"Host", "localhost"}});
+bool is_url(const std::string& endpoint) {
+  return endpoint.starts_with("http://") || endpoint.starts_with("https://");
+}
+
+Result<httplib::Client> make_tls_client(const std::string& url, const std::string& credentials_directory) {
+  if (credentials_directory.empty())
+    return make_error(ErrorCode::kInvalidArgument, "'{}' needs --credentials or $ECVOL_CREDENTIALS", url);
+  ECVOL_RETURN_IF_ERROR(parse_host_port(url.substr(url.find("//") + 2)).status());
+  const CredentialFiles files(credentials_directory);
+  for (const std::string& path : {files.ca_file, files.certificate_file, files.key_file}) {
+    if (access(path.c_str(), R_OK) != 0)
+      return make_system_error(ErrorCode::kUnauthenticated, errno, fmt::format("cannot read '{}'", path));
   }
-  client.set_connection_timeout(timeout);
-  client.set_read_timeout(timeout);
-  client.set_write_timeout(timeout);
+  httplib::Client client(url, files.certificate_file, files.key_file);
+  if (!client.is_valid()) {
+    return make_error(ErrorCode::kUnauthenticated, "'{}' and '{}' are not a certificate and its key",
+                      files.certificate_file, files.key_file);
+  }
+  client.set_ca_cert_path(files.ca_file);
+  client.set_tcp_nodelay(true);
   return client;
 }
 
-Status make_connect_error(const std::string& endpoint) {
-  const bool is_inaccessible = !endpoint.starts_with("http://") && access(endpoint.c_str(), W_OK) != 0;
-  return make_error(ErrorCode::kUnavailable, "cannot connect to ecvold at '{}': {}", endpoint,
-                    is_inaccessible ? std::strerror(errno) : "no process accepts connections there");
+Result<httplib::Client> make_http_client(const std::string& endpoint, const std::string& credentials_directory) {
+  const std::string url = endpoint.substr(0, endpoint.find_last_not_of('/') + 1);
+  if (endpoint.starts_with("https://")) return make_tls_client(url, credentials_directory);
+  if (is_url(endpoint)) return httplib::Client(url);
+  httplib::Client client(endpoint, 80);
+  client.set_address_family(AF_UNIX);
+  client.set_default_headers({{"Host", "localhost"}});
+  return client;
+}
+
+Status make_exchange_error(const std::string& endpoint, httplib::Error error) {
+  if (error == httplib::Error::Connection) {
+    if (!is_url(endpoint) && parse_host_port(endpoint).ok() && endpoint.find('/') == std::string::npos)
+      return make_error(ErrorCode::kUnavailable, "'{0}' is no admin socket; a remote one is https://{0}", endpoint);
+    const bool is_inaccessible = !is_url(endpoint) && access(endpoint.c_str(), W_OK) != 0;
+    return make_error(ErrorCode::kUnavailable, "cannot connect to ecvold at '{}': {}", endpoint,
+                      is_inaccessible ? std::strerror(errno) : "no process accepts connections there");
+  }
+  if (error == httplib::Error::SSLServerVerification || error == httplib::Error::SSLLoadingCerts) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "the certificate at '{}' is of another authority, has expired or lacks that address", endpoint);
+  }
+  // In TLS 1.3 the server's refusal follows the end of the client's handshake.
+  return make_error(ErrorCode::kUnavailable, "ecvold at '{}' closed the connection without an answer{}", endpoint,
+                    endpoint.starts_with("https://") ? "; it does so for a foreign or expired client certificate" : "");
 }
 
 }  // namespace
 
-AdminClient::AdminClient(std::string endpoint, Duration timeout) : endpoint_(std::move(endpoint)), timeout_(timeout) {
+AdminClient::AdminClient(std::string endpoint, Duration timeout, std::string credentials_directory)
+    : endpoint_(std::move(endpoint)), timeout_(timeout), credentials_directory_(std::move(credentials_directory)) {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
 Result<Json> AdminClient::exchange_json(const std::string& operation, const Json* arguments) const {
   const TimePoint deadline = Clock::now() + timeout_;
-  httplib::Client client = make_http_client(endpoint_, timeout_);
+  Result<httplib::Client> client = make_http_client(endpoint_, credentials_directory_);
+  ECVOL_RETURN_IF_ERROR(client.status());
+  client->set_connection_timeout(timeout_);
+  client->set_read_timeout(timeout_);
+  client->set_write_timeout(timeout_);
+  // Client::stop() would wait for a running connect or TLS handshake.
+  FileDescriptor duplicate;
+  std::optional<std::stop_callback<std::function<void()>>> stop_callback;
+  if (stop_token_.stop_possible()) {
+    client->set_socket_options([&](int socket) {
+      stop_callback.reset();
+      duplicate = FileDescriptor(fcntl(socket, F_DUPFD_CLOEXEC, 0));
+      stop_callback.emplace(stop_token_, [&] { shutdown(duplicate.get(), SHUT_RDWR); });
+    });
+  }
+  if (stop_token_.stop_requested()) return absl::CancelledError("the request was cancelled");
   const std::string path = "/v1/" + operation;
   const httplib::Result response =
-      arguments != nullptr ? client.Post(path, format_json(*arguments), "application/json") : client.Get(path);
+      arguments != nullptr ? client->Post(path, format_json(*arguments), "application/json") : client->Get(path);
   if (!response) {
     if (Clock::now() >= deadline - 1ms) {
       return make_error(ErrorCode::kDeadlineExceeded, "ecvold at '{}' did not answer within {} s{}", endpoint_,
                         to_seconds(timeout_), arguments != nullptr ? "; the request may still take effect" : "");
     }
-    if (response.error() == httplib::Error::Connection) return make_connect_error(endpoint_);
-    return make_error(ErrorCode::kUnavailable, "ecvold at '{}' closed the connection without an answer", endpoint_);
+    return make_exchange_error(endpoint_, response.error());
   }
   Json document = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
   if (document.is_discarded()) {
@@ -155,7 +203,7 @@ Status AdminClient::replace_disk(uint32_t index, const std::string& address, boo
 
 Status AdminClient::wait_for_rebuild(Duration timeout) const {
   const TimePoint deadline = Clock::now() + timeout;
-  const AdminClient poll_client(endpoint_, std::min(timeout_, std::max<Duration>(timeout, 1s)));
+  const AdminClient poll_client(endpoint_, std::min(timeout_, std::max<Duration>(timeout, 1s)), credentials_directory_);
   RebuildWatcher watcher;
   while (true) {
     const Result<SetStatus> status = poll_client.get_status();

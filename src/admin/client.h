@@ -1,6 +1,7 @@
 // A synchronous client of the controller's admin API. docs/admin-api.md lists the requests.
 #pragma once
 
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -12,12 +13,17 @@ inline constexpr const char* kDefaultAdminSocketPath = "/run/ecvol/ecvold.sock";
 inline constexpr Duration kDefaultAdminTimeout = 30s;
 
 // Thread-safe: every call opens its own connection. A call returns the controller's error, kUnavailable if the
-// controller cannot be reached, or kDeadlineExceeded if it does not answer in time.
+// controller cannot be reached, kUnauthenticated if TLS fails, or kDeadlineExceeded if it does not answer in time.
 class AdminClient {
  public:
-  // `endpoint` is the path of the admin socket, or the http:// URL of the monitoring listener, which serves only
-  // get_status(). Makes the process ignore SIGPIPE, which cpp-httplib does not suppress.
-  explicit AdminClient(std::string endpoint, Duration timeout = kDefaultAdminTimeout);
+  // `endpoint` is the path of the admin socket, the https:// URL of `admin_listen`, or the http:// URL of the
+  // monitoring listener, which serves only get_status(). https:// needs `credentials_directory`, which has
+  // CredentialFiles. Makes the process ignore SIGPIPE, which cpp-httplib does not suppress.
+  explicit AdminClient(std::string endpoint, Duration timeout = kDefaultAdminTimeout,
+                       std::string credentials_directory = {});
+
+  // A stop request makes the running and later calls fail.
+  void set_stop_token(std::stop_token stop_token) { stop_token_ = std::move(stop_token); }
 
   // GET /v1/status.
   Result<Json> get_status_json() const;
@@ -42,6 +48,8 @@ class AdminClient {
 
   std::string endpoint_;
   Duration timeout_;
+  std::string credentials_directory_;
+  std::stop_token stop_token_;
 };
 
 }  // namespace ecvol

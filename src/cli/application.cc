@@ -1,5 +1,6 @@
 #include "cli/application.h"
 
+#include "cli/certificate_command.h"
 #include "cli/controller_command.h"
 #include "cli/disk_command.h"
 #include "cli/fleet_command.h"
@@ -18,6 +19,7 @@ int run_application(int argument_count, char** arguments, const std::string& ver
   app.require_subcommand(1);
   add_common_options(app, context);
   add_socket_option(app, context)->envname("ECVOL_SOCKET");
+  add_credentials_option(app, context)->envname("ECVOL_CREDENTIALS");
 
   // Each cli/<topic>_command.h declares one `void add_<topic>_commands(CLI::App&, CommandContext&)`.
   add_status_commands(app, context);
@@ -26,6 +28,7 @@ int run_application(int argument_count, char** arguments, const std::string& ver
   add_rebuild_commands(app, context);
   add_controller_commands(app, context);
   add_offline_commands(app, context);
+  add_certificate_commands(app, context);
   add_fleet_commands(app, context);
   add_further_commands(app, context);
 

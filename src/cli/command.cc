@@ -52,6 +52,7 @@ CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const Com
     return action();
   });
   add_socket_option(command, context);
+  add_credentials_option(command, context);
   return command;
 }
 
@@ -93,10 +94,16 @@ void add_common_options(CLI::App& command, CommandContext& context) {
 
 CLI::Option* add_socket_option(CLI::App& command, CommandContext& context) {
   return command
-      .add_option("--socket", context.socket_path,
-                  fmt::format("The controller's admin socket (default: {}, or the only one beside it)",
-                              kDefaultAdminSocketPath))
+      .add_option(
+          "--socket", context.socket_path,
+          fmt::format("The controller's admin socket or https://HOST:PORT (default: {}, or the only one beside it)",
+                      kDefaultAdminSocketPath))
       ->type_name("PATH");
+}
+
+CLI::Option* add_credentials_option(CLI::App& command, CommandContext& context) {
+  return command.add_option("--credentials", context.credentials_directory, "The output of `ecvol certificate issue`")
+      ->type_name("DIRECTORY");
 }
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,

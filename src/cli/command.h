@@ -21,13 +21,16 @@ inline constexpr Duration kUnlimitedTimeout = std::chrono::hours(24 * 365 * 10);
 
 // The common options. They are accepted before and after the command's name.
 struct CommandContext {
-  AdminClient make_client() const { return AdminClient(socket_path, timeout.value_or(kDefaultAdminTimeout)); }
+  AdminClient make_client() const {
+    return AdminClient(socket_path, timeout.value_or(kDefaultAdminTimeout), credentials_directory);
+  }
   // Prints `document` under --json, and otherwise `text`, unless it is empty, with a newline.
   void print_result(const Json& document, const std::string& text) const;
   // Prints to standard error, and under --json also as a document to standard output.
   void print_error(const Status& error) const;
 
   std::string socket_path = kDefaultAdminSocketPath;
+  std::string credentials_directory{};
   bool is_json = false;
   std::optional<Duration> timeout;
   int exit_code = kExitSuccess;  // A command sets it only if its result has exit codes of its own.
@@ -48,7 +51,7 @@ CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std
 // std::shared_ptr that `action` captures.
 CLI::App& add_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
                       CommandAction action);
-// Also adds --socket.
+// Also adds --socket and --credentials.
 CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
                             CommandAction action);
 // Adds a command that sends one admin request. Its options fill `arguments`.
@@ -68,6 +71,7 @@ CLI::Option* add_request_option(CLI::App& command, const std::string& name, std:
 int report_parse_error(const CLI::App& app, const CLI::ParseError& error, std::span<char* const> words);
 void add_common_options(CLI::App& command, CommandContext& context);
 CLI::Option* add_socket_option(CLI::App& command, CommandContext& context);
+CLI::Option* add_credentials_option(CLI::App& command, CommandContext& context);
 // Options in the syntax of base/units.h. A malformed value is a usage error.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,
                              const std::string& description);

@@ -35,14 +35,17 @@ Status read_endpoints(const std::string& path, std::vector<std::string>& endpoin
   return {};
 }
 
-std::vector<Result<SetStatus>> query_controllers(const std::vector<std::string>& endpoints, Duration timeout) {
+std::vector<Result<SetStatus>> query_controllers(const std::vector<std::string>& endpoints,
+                                                 const CommandContext& context) {
   std::vector<Result<SetStatus>> statuses(endpoints.size());
   std::atomic<size_t> next_index = 0;
   std::vector<std::jthread> workers;
   while (workers.size() < std::min(endpoints.size(), kMaxConcurrentRequestCount)) {
     workers.emplace_back([&] {
       for (size_t index = next_index++; index < endpoints.size(); index = next_index++) {
-        statuses[index] = AdminClient(endpoints[index], timeout).get_status();
+        statuses[index] =
+            AdminClient(endpoints[index], context.timeout.value_or(kDefaultFleetTimeout), context.credentials_directory)
+                .get_status();
       }
     });
   }
@@ -87,7 +90,7 @@ Status run_fleet_status(CommandContext& context, FleetOptions options) {
     context.exit_code = kExitUsage;
     return make_error(ErrorCode::kInvalidArgument, "no ENDPOINT is given, directly or through --file");
   }
-  const auto statuses = query_controllers(options.endpoints, context.timeout.value_or(kDefaultFleetTimeout));
+  const auto statuses = query_controllers(options.endpoints, context);
   Json document = Json::array();
   TableRows rows = {{"CONTROLLER", "SET", "STATE", "TOLERATES", "VOLUMES", "FREE", "DETAIL"}};
   std::map<std::string, size_t> state_counts;
@@ -121,6 +124,7 @@ void add_fleet_commands(CLI::App& app, CommandContext& context) {
                                   [&context, options] { return run_fleet_status(context, *options); });
   command.add_option("ENDPOINT", options->endpoints, "An admin socket's path, or the URL of a monitoring listener");
   command.add_option("--file", options->list_path, "A file with one endpoint on each line")->type_name("PATH");
+  add_credentials_option(command, context);
   command.get_option("--timeout")->description("Report a controller as unknown after this time (default: 5s)");
 }
 

@@ -15,7 +15,8 @@ using Clock = std::chrono::steady_clock;
 // --timeout limits the whole wait, so each request of a wait has the default timeout.
 AdminClient make_poll_client(const CommandContext& context) {
   return AdminClient(context.socket_path,
-                     std::clamp<Duration>(context.timeout.value_or(kDefaultAdminTimeout), 1s, kDefaultAdminTimeout));
+                     std::clamp<Duration>(context.timeout.value_or(kDefaultAdminTimeout), 1s, kDefaultAdminTimeout),
+                     context.credentials_directory);
 }
 
 Status run_rebuild_wait(const CommandContext& context) {

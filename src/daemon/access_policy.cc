@@ -65,8 +65,17 @@ VolumePolicy AccessPolicy::get_volume_policy(const std::string& volume_name, con
   return policy;
 }
 
+Status AccessPolicy::check_revocation(const std::string& identity) const {
+  if (std::ranges::count(revoked_identities, identity) == 0) return {};
+  return make_error(ErrorCode::kPermissionDenied, "identity '{}' is in access.revoked_identities", identity);
+}
+
 Status AccessPolicy::admit_client(const NbdClientInfo& client) const {
-  if (client.identity) return {};
+  if (client.role == Role::kOperator || client.role == Role::kViewer) {
+    return make_error(ErrorCode::kPermissionDenied, "a certificate with the role {} cannot open volumes; use a host's",
+                      get_role_name(*client.role));
+  }
+  if (client.identity) return check_revocation(*client.identity);
   if (requires_tls && !client.is_encrypted) return make_error(ErrorCode::kPermissionDenied, "TLS is required");
   if (anonymous == AnonymousAccess::kAll || (anonymous == AnonymousAccess::kLoopback && client.is_loopback)) return {};
   return make_error(ErrorCode::kPermissionDenied, "a TLS pre-shared key or client certificate is required");
@@ -74,6 +83,7 @@ Status AccessPolicy::admit_client(const NbdClientInfo& client) const {
 
 bool AccessPolicy::has_write_right(const NbdClientInfo& client, const std::string& volume_name,
                                    const VolumeAttributes& attributes) const {
+  if (client.role == Role::kHost && client.identity && !identities.contains(*client.identity)) return true;
   return !client.identity || has_access(*this, *client.identity, volume_name, &IdentityRule::volumes,
                                         list_attribute_identities(attributes, kIdentitiesAttribute));
 }

@@ -51,6 +51,7 @@ struct AccessPolicy {
   // Each field comes from `attributes`, or else from the most specific matching rule that sets it: the exact name, or
   // else the longest pattern.
   VolumePolicy get_volume_policy(const std::string& volume_name, const VolumeAttributes& attributes = {}) const;
+  Status check_revocation(const std::string& identity) const;
   Status admit_client(const NbdClientInfo& client) const;
   // Whether an admitted client could write to the volume unless that is read-only.
   bool has_write_right(const NbdClientInfo& client, const std::string& volume_name,
@@ -62,6 +63,7 @@ struct AccessPolicy {
   AnonymousAccess anonymous = AnonymousAccess::kLoopback;
   bool requires_tls = false;  // The handshake checks it too, but only for new connections.
   std::map<std::string, IdentityRule> identities;
+  std::vector<std::string> revoked_identities;     // They may use neither a volume nor the admin API.
   std::map<std::string, VolumeRule> volume_rules;  // By pattern.
   bool applies_limits = true;
 };

@@ -27,6 +27,7 @@ Result<VolumeAttributes> read_new_volume_settings(RequestArguments& arguments) {
   VolumeAttributes attributes = read_volume_settings(arguments);
   ECVOL_RETURN_IF_ERROR(check_settings(attributes));
   attributes.emplace(kSingleWriterDefaultAttribute, "");
+  if (arguments.has_value(kRequestIdKey)) attributes.emplace(kRequestIdKey, hash_request(arguments));
   return attributes;
 }
 
@@ -56,15 +57,23 @@ AdminApi::AdminApi(AdminDependencies dependencies)
   add_process_operations();
 }
 
-Result<Json> AdminApi::run_operation(const std::string& name, const std::string& body) {
+Result<Json> AdminApi::run_operation(const std::string& name, const std::string& body, const AdminCaller& caller) {
   const auto operation = operations_.find(name);
   if (operation == operations_.end()) return make_error(ErrorCode::kUnimplemented, "unknown operation '{}'", name);
   Json document = Json::parse(body.empty() ? "{}" : body, nullptr, /*allow_exceptions=*/false);
   if (!document.is_object() || !std::ranges::all_of(document, &Json::is_primitive)) {
     return make_error(ErrorCode::kInvalidArgument, "the request body is not a JSON object of scalar values");
   }
-  RequestArguments arguments(name, std::move(document));
-  return operation->second(arguments);
+  RequestArguments arguments(name, std::move(document), caller.format_caller());
+  ECVOL_RETURN_IF_ERROR(check_request_id(name, arguments));
+  Result<Json> result = operation->second(arguments);
+  if (result.ok() || is_read_only_operation(name)) return result;
+  if (absl::IsUnavailable(result.status()) || absl::IsAborted(result.status()))
+    record_request(arguments, result.status());
+  if (!arguments.has_value(kRequestIdKey)) return result;
+  const Result<bool> is_made = is_change_made(name, arguments, result.status());
+  ECVOL_RETURN_IF_ERROR(is_made.status());
+  return *is_made ? Json{{"is_successful", true}} : result;
 }
 
 Result<Json> AdminApi::run_change(const RequestArguments& arguments, Task<Status> task) {
@@ -73,8 +82,11 @@ Result<Json> AdminApi::run_change(const RequestArguments& arguments, Task<Status
   return Json{{"is_successful", true}};
 }
 
-void AdminApi::record_request(const RequestArguments& arguments) const {
-  dependencies_.event_log.record_event({EventSeverity::kInfo, "admin_request", arguments.format_request()});
+void AdminApi::record_request(const RequestArguments& arguments, const Status& error) const {
+  const std::string message = fmt::format("{} by {}", arguments.format_request(), arguments.get_caller());
+  dependencies_.event_log.record_event(
+      error.ok() ? Event{EventSeverity::kInfo, "admin_request", message}
+                 : Event{EventSeverity::kInfo, "admin_request_interrupted", message + ": " + get_message(error)});
 }
 
 Task<Status> AdminApi::run_when_reachable(std::string address, Task<Status> task) {
@@ -261,6 +273,7 @@ void AdminApi::add_process_operations() {
     ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
     const Result<std::string> message = dependencies_.reload_configuration();
     ECVOL_RETURN_IF_ERROR(message.status());
+    record_request(arguments);
     return Json{{"message", *message}};
   };
 }

@@ -19,6 +19,11 @@ VolumeAttributes read_volume_settings(RequestArguments& arguments);
 Status check_settings(const VolumeAttributes& settings);
 Json describe_attachment(const Attachment& attachment);
 
+// The argument that makes a request repeatable. The attribute of this name has hash_request() of a volume's creation.
+inline constexpr char kRequestIdKey[] = "request_id";
+Status check_request_id(const std::string& operation, RequestArguments& arguments);
+std::string hash_request(const RequestArguments& arguments);
+
 struct AdminDependencies {
   Controller& controller;
   DiskConnector& connector;
@@ -37,7 +42,7 @@ class AdminApi {
   explicit AdminApi(AdminDependencies dependencies);
 
   // `body` is a JSON object, or empty.
-  Result<Json> run_operation(const std::string& name, const std::string& body);
+  Result<Json> run_operation(const std::string& name, const std::string& body, const AdminCaller& caller);
 
  private:
   using Operation = std::function<Result<Json>(RequestArguments&)>;
@@ -50,6 +55,8 @@ class AdminApi {
   void add_disk_operations();
   void add_background_operations();
   void add_process_operations();
+  // Whether `refusal` only means that an earlier request with these arguments has succeeded.
+  Result<bool> is_change_made(const std::string& operation, RequestArguments& arguments, const Status& refusal);
   Result<Json> show_volume(RequestArguments& arguments);
   Result<Json> set_pacer_options(RequestArguments& arguments);
 
@@ -58,7 +65,7 @@ class AdminApi {
   T run_task(const RequestArguments& arguments, Task<T> task);
   // The same for a task that changes the set. Success is recorded in the event log.
   Result<Json> run_change(const RequestArguments& arguments, Task<Status> task);
-  void record_request(const RequestArguments& arguments) const;
+  void record_request(const RequestArguments& arguments, const Status& error = {}) const;
   Task<Status> run_when_reachable(std::string address, Task<Status> task);
 
   const AdminDependencies dependencies_;

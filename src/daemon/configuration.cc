@@ -129,6 +129,8 @@ Status validate_configuration(const Configuration& configuration) {
       {tls.certificate_file.empty() != tls.key_file.empty(),
        "set both tls.certificate_file and tls.key_file, or neither"},
       {!tls.ca_file.empty() && tls.certificate_file.empty(), "tls.ca_file needs tls.certificate_file"},
+      {!configuration.admin_address.empty() && tls.ca_file.empty(),
+       "admin_listen needs tls.ca_file, the authority of the callers' certificates"},
       {tls.is_required && !has_tls(tls), "tls.required needs tls.psk_file or tls.certificate_file"},
       {!configuration.access.identities.empty() && !has_credentials,
        "identity rules need tls.psk_file or tls.ca_file, without which no client has an identity"},

@@ -26,6 +26,7 @@ struct Configuration {
   std::string socket_path = kDefaultAdminSocketPath;
   std::string state_directory;           // Empty selects the directory of the admin socket.
   std::string http_address;              // Empty disables the monitoring listener.
+  std::string admin_address;             // Empty disables the admin API over TLS.
   std::vector<std::string> controllers;  // The `http_address` of each controller of the set, by rank. It may be empty.
   Duration failback_delay = 60s;         // Zero disables the failback.
   spdlog::level::level_enum log_level = spdlog::level::info;

@@ -1,6 +1,7 @@
 #include "daemon/daemon.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -16,6 +17,7 @@
 #include "daemon/metrics.h"
 #include "daemon/service_notifier.h"
 #include "drivers/system/system_connector.h"
+#include "io/connection_log.h"
 
 namespace ecvol {
 namespace {
@@ -83,6 +85,8 @@ class Daemon {
  private:
   Status create_nbd_server();
   void add_monitoring_routes(HttpServer& server);
+  std::unique_ptr<HttpServer> create_admin_server();
+  Status authorize_remote_request(const httplib::Request& request, const AdminCaller& caller) const;
   void start_admin_server(Listener listener, const SocketAddress& nbd_address);
   void handle_event(const Event& event);
   SetStatus get_status() const;
@@ -123,6 +127,7 @@ class Daemon {
   std::optional<AdminApi> admin_api_;
   std::optional<ServiceNotifier> notifier_;
   std::unique_ptr<HttpServer> admin_server_;
+  std::unique_ptr<HttpServer> remote_admin_server_;
   std::unique_ptr<HttpServer> monitoring_server_;
   std::jthread pool_reserver_;
 };
@@ -131,6 +136,7 @@ Daemon::~Daemon() {
   // Requests to the HTTP servers need the event loops, and callbacks on the event loops need the other members.
   if (admin_server_) unlink(configuration_.socket_path.c_str());
   admin_server_.reset();
+  remote_admin_server_.reset();
   monitoring_server_.reset();
   hand_over_coordinator_.reset();
   threads_.stop_threads();
@@ -144,6 +150,14 @@ Status Daemon::start_services() {
   if (!configuration_.http_address.empty()) {
     monitoring_listener = listen_on(configuration_.http_address, /*allow_remote=*/true);
     if (!monitoring_listener.ok()) return add_error_context(monitoring_listener.status(), "http_listen");
+  }
+  Result<Listener> remote_admin_listener = Listener();
+  if (!configuration_.admin_address.empty()) {
+    remote_admin_listener = listen_on(configuration_.admin_address, /*allow_remote=*/true);
+    if (!remote_admin_listener.ok()) return add_error_context(remote_admin_listener.status(), "admin_listen");
+    remote_admin_server_ = create_admin_server();
+    remote_admin_server_->set_authorizer(std::bind_front(&Daemon::authorize_remote_request, this));
+    ECVOL_RETURN_IF_ERROR(remote_admin_server_->set_tls_options(configuration_.nbd.tls));
   }
   ECVOL_RETURN_IF_ERROR(threads_.start_threads(configuration_.resources));
   const ControllerExecutors& executors = threads_.get_executors();
@@ -185,6 +199,7 @@ Status Daemon::start_services() {
   }
   hand_over_coordinator_.emplace(configuration_, *controller_, threads_.get_service_loop(), event_log_);
   start_admin_server(*std::move(admin_listener), nbd_address);
+  if (remote_admin_server_) remote_admin_server_->start_serving(*std::move(remote_admin_listener));
 
   std::vector<Executor*> watched_executors = executors.foreground;
   watched_executors.push_back(executors.control);
@@ -225,6 +240,28 @@ void Daemon::add_monitoring_routes(HttpServer& server) {
   });
 }
 
+std::unique_ptr<HttpServer> Daemon::create_admin_server() {
+  auto server = std::make_unique<HttpServer>(HttpServer::kMaxConnectionCount);
+  add_monitoring_routes(*server);
+  server->Post("/v1/(.{1,64})", [this](const httplib::Request& request, httplib::Response& response) {
+    set_json_response(response, admin_api_->run_operation(request.matches[1], request.body, HttpServer::get_caller()));
+  });
+  return server;
+}
+
+// Only POST changes anything.
+Status Daemon::authorize_remote_request(const httplib::Request& request, const AdminCaller& caller) const {
+  const std::string operation(request.method == "POST" ? absl::StripPrefix(request.path, "/v1/").substr(0, 64)
+                                                       : "status");
+  Status status = export_provider_->get_policy()->check_revocation(caller.name);
+  if (status.ok()) status = authorize_caller(caller, operation);
+  if (!status.ok()) {
+    get_connection_log()->warn("refused the admin client at {}: {}", caller.origin,
+                               escape_control_characters(get_message(status)));
+  }
+  return status;
+}
+
 void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_address) {
   admin_api_.emplace(AdminDependencies{.controller = *controller_,
                                        .connector = connector_,
@@ -235,11 +272,7 @@ void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_addr
                                        .get_tls_options = [this] { return get_tls_options(); },
                                        .reload_configuration = [this] { return reload_configuration(); },
                                        .hand_over = [this] { return hand_over_coordinator_->hand_over(); }});
-  admin_server_ = std::make_unique<HttpServer>(HttpServer::kMaxConnectionCount);
-  add_monitoring_routes(*admin_server_);
-  admin_server_->Post("/v1/(.{1,64})", [this](const httplib::Request& request, httplib::Response& response) {
-    set_json_response(response, admin_api_->run_operation(request.matches[1], request.body));
-  });
+  admin_server_ = create_admin_server();
   admin_server_->start_serving(std::move(listener));
 }
 
@@ -296,7 +329,10 @@ Result<std::string> Daemon::apply_configuration(const Configuration& loaded) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "switching authentication (tls.psk_file, tls.ca_file) on or off needs a restart");
   }
+  if (remote_admin_server_ && loaded.nbd.tls.ca_file.empty())
+    return make_error(ErrorCode::kFailedPrecondition, "removing admin_listen and tls.ca_file needs a restart");
   ECVOL_RETURN_IF_ERROR(nbd_server_->set_tls_options(loaded.nbd.tls));
+  if (remote_admin_server_) ECVOL_RETURN_IF_ERROR(remote_admin_server_->set_tls_options(loaded.nbd.tls));
   // What `ecvol rebuild set` chose is kept unless the file's pacer settings have changed.
   if (Json(loaded.engine.pacer) != Json(loaded_configuration_.engine.pacer)) {
     ECVOL_RETURN_IF_ERROR(controller_->set_pacer_options(loaded.engine.pacer));

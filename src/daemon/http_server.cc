@@ -19,6 +19,19 @@ namespace {
 constexpr size_t kMaxRequestBodySize = 64 * kKiB;
 constexpr size_t kMaxRequestHeaderSize = 16 * kKiB;
 
+// Of the connection that this thread serves. cpp-httplib passes no state of a connection to its routes.
+thread_local AdminCaller current_caller;
+
+AdminCaller identify_peer(int socket) {
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  if (getpeername(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.length) != 0) return {};
+  if (address.storage.ss_family != AF_UNIX) return {.origin = format_address(address)};
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return {};
+  return {fmt::format("uid {}", peer.uid), Role::kOperator, fmt::format("process {}", peer.pid)};
+}
+
 // Starts a thread only when all others are busy, and keeps it until shutdown(). A thread's start and exit change the
 // address space, which interrupts the pinned threads with TLB shootdowns. Only the accepting thread calls it.
 class ConnectionThreadPool {
@@ -126,8 +139,13 @@ HttpServer::HttpServer(size_t max_connection_count)
                       make_error(ErrorCode::kNotFound, "no route for {} {:.100}", request.method, request.path));
   });
   set_payload_max_length(kMaxRequestBodySize);
-  // cpp-httplib decompresses a body without a limit.
-  set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+  set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+    if (const Status status = authorizer_ ? authorizer_(request, current_caller) : Status(); !status.ok()) {
+      set_json_response(response, status);
+      response.status = 403;
+      return HandlerResponse::Handled;
+    }
+    // cpp-httplib decompresses a body without a limit.
     if (!request.has_header("Content-Encoding")) return HandlerResponse::Unhandled;
     set_json_response(response, absl::InvalidArgumentError("a request must have no Content-Encoding"));
     response.status = 415;
@@ -139,6 +157,20 @@ HttpServer::~HttpServer() {
   if (!acceptor_.joinable()) return;
   eventfd_write(stop_event_.get(), 1);
   acceptor_.join();
+}
+
+Status HttpServer::set_tls_options(NbdTlsOptions options) {
+  ECVOL_CHECK(!options.ca_file.empty());
+  options.psk_file.clear();
+  Result<std::shared_ptr<const nbd::TlsCredentials>> credentials = nbd::load_tls_credentials(options);
+  ECVOL_RETURN_IF_ERROR(credentials.status());
+  const std::scoped_lock lock(tls_mutex_);
+  tls_credentials_ = *std::move(credentials);
+  return {};
+}
+
+const AdminCaller& HttpServer::get_caller() {
+  return current_caller;
 }
 
 void HttpServer::start_serving(Listener listener) {
@@ -165,7 +197,21 @@ void HttpServer::accept_connections(const Listener& listener) {
 }
 
 void HttpServer::serve_connection(FileDescriptor socket) {
+  current_caller = identify_peer(socket.get());
+  configure_stream_socket(socket.get());
   HttpStream stream(std::move(socket), kMaxRequestHeaderSize + kMaxRequestBodySize, thread_needed_event_.get());
+  std::unique_lock lock(tls_mutex_);
+  const std::shared_ptr<const nbd::TlsCredentials> credentials = tls_credentials_;
+  lock.unlock();
+  if (credentials != nullptr) {
+    const Result<const nbd::TlsSession*> session = stream.accept_tls(credentials);
+    if (absl::IsPermissionDenied(session.status()))
+      get_connection_log()->warn("refused the admin client at {}: {}", current_caller.origin,
+                                 get_message(session.status()));
+    if (!session.ok()) return;
+    current_caller.name = (*session)->get_identity().value_or("");
+    current_caller.role = (*session)->get_role();
+  }
   bool is_closed = false;
   process_request(stream, /*close_connection=*/true, is_closed, [](httplib::Request& request) {
     // Each range would copy the response, and Brotli's encoder takes tens of MiB.
@@ -174,6 +220,7 @@ void HttpServer::serve_connection(FileDescriptor socket) {
     request.headers.erase("Accept-Encoding");
     if (accepts_gzip) request.set_header("Accept-Encoding", "gzip");
   });
+  stream.close_tls();
 }
 
 void set_json_response(httplib::Response& response, const Result<Json>& document) {

@@ -3,10 +3,13 @@
 
 #include <httplib.h>
 
+#include <mutex>
 #include <thread>
 
 #include "admin/json.h"
+#include "daemon/admin_caller.h"
 #include "io/socket.h"
+#include "nbd/tls.h"
 
 namespace ecvol {
 
@@ -23,6 +26,15 @@ class HttpServer final : public httplib::Server {
   // Waits for the running requests.
   ~HttpServer() override;
 
+  // An error refuses the request with the status 403, before its body is read.
+  using Authorizer = std::function<Status(const httplib::Request&, const AdminCaller&)>;
+  // Precedes start_serving().
+  void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
+  // Thread-safe. The following connections need TLS, and a certificate of the authority in `options`.
+  Status set_tls_options(NbdTlsOptions options);
+  // In a route: the holder of the client's certificate, or the operator on a Unix socket.
+  static const AdminCaller& get_caller();
+
   // Add the routes first.
   void start_serving(Listener listener);
 
@@ -33,6 +45,9 @@ class HttpServer final : public httplib::Server {
   const size_t max_connection_count_;
   const FileDescriptor thread_needed_event_;  // Readable while a connection waits for a thread, or the server stops.
   const FileDescriptor stop_event_;
+  Authorizer authorizer_;
+  std::mutex tls_mutex_;
+  std::shared_ptr<const nbd::TlsCredentials> tls_credentials_;
   std::thread acceptor_;
 };
 

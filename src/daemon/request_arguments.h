@@ -12,9 +12,10 @@ namespace ecvol {
 // Reading never fails; validate_arguments() reports the first problem afterwards.
 class RequestArguments {
  public:
-  RequestArguments(std::string operation, Json document)
-      : operation_(std::move(operation)), document_(std::move(document)) {}
+  RequestArguments(std::string operation, Json document, std::string caller)
+      : operation_(std::move(operation)), document_(std::move(document)), caller_(std::move(caller)) {}
 
+  const std::string& get_caller() const { return caller_; }
   bool has_value(const std::string& key) const { return document_.contains(key); }
 
   // The argument is required unless there is a default.
@@ -59,6 +60,7 @@ class RequestArguments {
 
   std::string operation_;
   Json document_;
+  std::string caller_;
   std::set<std::string> read_keys_;
   Status error_;
 };

@@ -1,2 +1,1 @@
-pkg_check_modules(gnutls REQUIRED IMPORTED_TARGET GLOBAL gnutls)
-ecvol_add_library(nbd ecvol_admission ecvol_io nlohmann_json::nlohmann_json PkgConfig::gnutls)
+ecvol_add_library(nbd ecvol_admission ecvol_credentials ecvol_io nlohmann_json::nlohmann_json)

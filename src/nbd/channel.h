@@ -86,6 +86,8 @@ class Channel final : private DescriptorWatcher, private CiphertextSource {
   // Returns the client's identity.
   Task<Result<std::optional<std::string>>> accept_tls(std::shared_ptr<const TlsCredentials> credentials,
                                                       TimePoint deadline);
+  // After accept_tls().
+  std::optional<Role> get_client_role() const { return tls_->get_role(); }
   // Either side, as the credentials select. A failed authentication is kPermissionDenied.
   Task<Status> start_tls(std::shared_ptr<const TlsCredentials> credentials, std::string server_name,
                          TimePoint deadline);

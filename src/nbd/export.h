@@ -14,6 +14,7 @@
 #include "base/buffer.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "credentials/role.h"
 #include "nbd/attachment_option.h"
 
 namespace ecvol {
@@ -118,6 +119,7 @@ struct NbdClientInfo {
   std::string peer_address;
   bool is_loopback = false;
   bool is_encrypted = false;
+  std::optional<Role> role{};  // Of the client certificate.
 };
 
 struct NbdOpenRequest {

@@ -180,6 +180,7 @@ class Handshake {
         co_await channel_.accept_tls(options_.tls_credentials, options_.deadline);
     if (!identity.ok()) co_return report_refusal(identity.status());
     session_.client.identity = std::move(*identity);
+    session_.client.role = channel_.get_client_role();
     session_.client.is_encrypted = true;
     // Nothing that was negotiated in plain text may carry over.
     session_.uses_structured_replies = session_.answers_probes = false;

@@ -125,14 +125,14 @@ Status load_certificates(const Options& options, TlsCredentials& credentials) {
                       fmt::format("cannot load certificate authority '{}'", options.ca_file));
 }
 
-std::optional<std::string> get_common_name(const gnutls_datum_t& encoded_certificate) {
+std::optional<std::string> get_name_part(const gnutls_datum_t& encoded_certificate, const char* oid) {
   gnutls_x509_crt_t certificate = nullptr;
   if (gnutls_x509_crt_init(&certificate) < 0) return std::nullopt;
   const absl::Cleanup release_certificate = [certificate] { gnutls_x509_crt_deinit(certificate); };
   char name[256];
   size_t length = sizeof(name);
   if (gnutls_x509_crt_import(certificate, &encoded_certificate, GNUTLS_X509_FMT_DER) < 0 ||
-      gnutls_x509_crt_get_dn_by_oid(certificate, GNUTLS_OID_X520_COMMON_NAME, 0, 0, name, &length) < 0) {
+      gnutls_x509_crt_get_dn_by_oid(certificate, oid, 0, 0, name, &length) < 0) {
     return std::nullopt;
   }
   return std::string(name, length);
@@ -255,11 +255,20 @@ std::optional<std::string> TlsSession::get_identity() const {
     if (gnutls_psk_server_get_username2(session_, &user_name) < 0) return std::nullopt;
     return std::string(user_name.data, user_name.data + user_name.size);
   }
+  return get_peer_name_part(GNUTLS_OID_X520_COMMON_NAME);
+}
+
+std::optional<Role> TlsSession::get_role() const {
+  const std::string unit = get_peer_name_part(GNUTLS_OID_X520_ORGANIZATIONAL_UNIT_NAME).value_or("");
+  return unit.starts_with(kRolePrefix) ? parse_role(unit.substr(kRolePrefix.size())) : std::nullopt;
+}
+
+std::optional<std::string> TlsSession::get_peer_name_part(const char* oid) const {
   // Without an authority, a client's certificate has not been verified.
   if (!credentials_->requires_peer_certificate) return std::nullopt;
   unsigned certificate_count = 0;
   const gnutls_datum_t* const chain = gnutls_certificate_get_peers(session_, &certificate_count);
-  return certificate_count > 0 ? get_common_name(chain[0]) : std::nullopt;
+  return certificate_count > 0 ? get_name_part(chain[0], oid) : std::nullopt;
 }
 
 std::optional<size_t> TlsSession::decrypt(MutableBytes buffer) {

@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/status.h"
+#include "credentials/role.h"
 
 struct gnutls_session_int;
 
@@ -61,6 +62,8 @@ class TlsSession {
   Result<bool> continue_handshake();
   // The authenticated PSK user name, or the common name of the verified client certificate.
   std::optional<std::string> get_identity() const;
+  // The role in the verified client certificate.
+  std::optional<Role> get_role() const;
   // Returns the number of plaintext bytes, which may be zero, or nothing at the end of the stream and after an error.
   std::optional<size_t> decrypt(MutableBytes buffer);
   // Whether decrypt() has returned only a part of the last record.
@@ -73,6 +76,7 @@ class TlsSession {
  private:
   TlsSession(std::shared_ptr<const TlsCredentials> credentials, CiphertextSource& source);
   Status initialize();
+  std::optional<std::string> get_peer_name_part(const char* oid) const;
   bool encrypt_bytes(Bytes data);
 
   std::shared_ptr<const TlsCredentials> credentials_;
