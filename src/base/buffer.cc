@@ -115,6 +115,13 @@ Block Block::copy_from(const uint8_t* source) {
   return block;
 }
 
+Block Block::share_data(uint8_t* data) {
+  Block block;
+  block.data_ = data;
+  ECVOL_CHECK(block.get_reference_count().fetch_add(1, std::memory_order_relaxed) != 0);
+  return block;
+}
+
 const Block& Block::get_zero_block() {
   static const Block* const zero_block = [] {
     auto* const block = new Block(allocate());

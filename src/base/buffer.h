@@ -80,6 +80,8 @@ class Block {
 
   static Block allocate();  // Uninitialized.
   static Block copy_from(const uint8_t* source);
+  // A further reference to the block with `data`, which the caller's own reference keeps alive.
+  static Block share_data(uint8_t* data);
   static const Block& get_zero_block();
   // Faults in `byte_count` bytes of pool memory, so that the first burst of writes does not wait for the kernel.
   static void reserve_pool(uint64_t byte_count);

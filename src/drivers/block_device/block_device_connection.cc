@@ -234,6 +234,11 @@ void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind 
     zeroing_start_time_ = executor_.get_time();
   } else if (request.operation == DiskOperation::kWriteZeroes) {
     std::memset(slot.buffer, 0, length);
+  } else if (request.lends_blocks) {
+    job.cursor.advance(length, [&](MutableBytes block, uint64_t) {
+      ECVOL_CHECK(block.size() == kBlockSize, block.size());
+      slot.lent_blocks.push_back({block.data(), kBlockSize});
+    });
   } else if (request.operation == DiskOperation::kWrite) {
     job.cursor.advance(length,
                        [&](Bytes part, uint64_t start) { std::memcpy(slot.buffer + start, part.data(), part.size()); });
@@ -288,7 +293,7 @@ void BlockDeviceConnection::finish_command(CommandSlot& slot, int error_number) 
   if (job.first_slot != nullptr) {
     stream_finished_commands(job);
   } else {
-    if (operation == DiskOperation::kRead && error_number == 0) {
+    if (operation == DiskOperation::kRead && error_number == 0 && slot.lent_blocks.empty()) {
       command.cursor.advance(slot.command.length, [&](MutableBytes part, uint64_t start) {
         std::memcpy(part.data(), slot.buffer + start, part.size());
       });
@@ -332,6 +337,7 @@ bool BlockDeviceConnection::try_start_probe(CommandSlot& slot, ByteRange failed_
   const std::array<uint64_t, 3> block_indexes{0, block_count - 1, block_count / 2};
   if (command.probe_count == block_indexes.size() || !queue_->try_add_command()) return false;
   command.failed_read = failed_read;
+  slot.lent_blocks.clear();
   slot.command.offset = block_indexes[command.probe_count++] * kBlockSize;
   slot.command.length = kBlockSize;
   queue_->start_command(slot);

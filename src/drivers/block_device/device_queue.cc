@@ -4,6 +4,8 @@
 #include <sanitizer/lsan_interface.h>
 #include <sys/socket.h>
 
+#include <cstring>
+
 namespace ecvol {
 namespace {
 
@@ -67,6 +69,10 @@ void DeviceQueue::close() {
   if (command_count_ != 0) {
     is_draining_ = true;
     drive_->add_draining_connection();
+    for (const CommandSlot& slot : slots_) {
+      for (const iovec& block : slot.lent_blocks)
+        retained_blocks_.push_back(Block::share_data(static_cast<uint8_t*>(block.iov_base)));
+    }
 #if __has_feature(address_sanitizer)
     __lsan_ignore_object(this);  // The queue is never deleted if the event loop ends first.
 #endif
@@ -124,6 +130,7 @@ void DeviceQueue::release_buffer(CommandSlot& slot) {
 
 void DeviceQueue::release_slot(CommandSlot& slot) {
   release_buffer(slot);
+  slot.lent_blocks.erase(slot.lent_blocks.begin(), slot.lent_blocks.end());
   SlotPool& pool = pools_[static_cast<size_t>(slot.kind_)];
   --pool.used_count;
   pool.free_slots.push_back(&slot);
@@ -134,16 +141,24 @@ void DeviceQueue::start_command(CommandSlot& slot) {
   if (command.operation != DiskOperation::kRead && command.operation != DiskOperation::kWrite) {
     return send_to_helper(slot);
   }
-  const std::optional<uint16_t> buffer_index = buffer_pool_->get_ring_index(slot.buffer);
-  io_uring_sqe* const entry = loop_.prepare_operation(slot);
-  io_uring_prep_rw(command.operation == DiskOperation::kRead ? IORING_OP_READ : IORING_OP_WRITE, entry,
-                   device_->get_descriptor(), slot.buffer, command.length, command.offset);
-  if (buffer_index) {
-    entry->opcode = command.operation == DiskOperation::kRead ? IORING_OP_READ_FIXED : IORING_OP_WRITE_FIXED;
-    entry->buf_index = *buffer_index;
+  const auto prepare_transfer = [&](int read_opcode, int write_opcode, const void* address, size_t count) {
+    io_uring_sqe* const entry = loop_.prepare_operation(slot);
+    io_uring_prep_rw(command.operation == DiskOperation::kRead ? read_opcode : write_opcode, entry,
+                     device_->get_descriptor(), address, count, command.offset);
+    // With O_DIRECT, RWF_DSYNC becomes the device's FUA bit, or a write and a flush on a device without one.
+    entry->rw_flags = RWF_NOWAIT | (command.force_unit_access ? RWF_DSYNC : 0);
+    return entry;
+  };
+  if (slot.lent_blocks.size() == 1) {
+    prepare_transfer(IORING_OP_READ, IORING_OP_WRITE, slot.lent_blocks.front().iov_base, command.length);
+  } else if (!slot.lent_blocks.empty()) {
+    prepare_transfer(IORING_OP_READV, IORING_OP_WRITEV, slot.lent_blocks.data(), slot.lent_blocks.size());
+  } else if (const std::optional<uint16_t> buffer_index = buffer_pool_->get_ring_index(slot.buffer)) {
+    prepare_transfer(IORING_OP_READ_FIXED, IORING_OP_WRITE_FIXED, slot.buffer, command.length)->buf_index =
+        *buffer_index;
+  } else {
+    prepare_transfer(IORING_OP_READ, IORING_OP_WRITE, slot.buffer, command.length);
   }
-  // With O_DIRECT, RWF_DSYNC becomes the device's FUA bit, or a write and a flush on a device without one.
-  entry->rw_flags = RWF_NOWAIT | (command.force_unit_access ? RWF_DSYNC : 0);
 }
 
 void DeviceQueue::finish_ring_command(CommandSlot& slot, int result) {
@@ -164,6 +179,9 @@ void DeviceQueue::end_commands(size_t command_count) {
 }
 
 void DeviceQueue::send_to_helper(CommandSlot& slot) {
+  for (size_t index = 0; slot.command.operation == DiskOperation::kWrite && index < slot.lent_blocks.size(); ++index)
+    std::memcpy(slot.buffer + index * kBlockSize, slot.lent_blocks[index].iov_base, kBlockSize);
+  slot.lent_blocks.clear();
   ++helper_command_count_;
   unsent_slots_.push_back(&slot);
   if (unsent_slots_.size() == 1) send_commands();

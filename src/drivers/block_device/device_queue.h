@@ -1,6 +1,8 @@
 // One connection's commands in the kernel, and the buffers that they use.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <deque>
 #include <memory>
@@ -13,7 +15,8 @@
 namespace ecvol {
 
 // The kernel cannot abort a command that a drive has accepted, and may access its buffer at any later time. The queue
-// therefore outlives its connection, and keeps its buffers from the pool, until the kernel has returned every command.
+// therefore outlives its connection, and keeps its buffers and the lent blocks from their pools, until the kernel has
+// returned every command.
 //
 // Reads and writes go to the event loop's io_uring with RWF_NOWAIT, so that no thread of this process waits for the
 // drive. Those that would have to wait, and all other commands, go to the drive's helper.
@@ -27,6 +30,9 @@ class DeviceQueue final : private DescriptorWatcher {
    public:
     HelperCommand command;
     uint8_t* buffer = nullptr;  // Set while a slot for a transfer is acquired.
+    // If there are any, the command transfers these blocks instead of `buffer`. The helper cannot access them, so
+    // send_to_helper() removes them, after copying those of a write.
+    absl::InlinedVector<iovec, 1> lent_blocks;
 
    private:
     friend class DeviceQueue;
@@ -99,6 +105,7 @@ class DeviceQueue final : private DescriptorWatcher {
   const std::shared_ptr<BufferPool> buffer_pool_;
   Listener* listener_ = nullptr;  // Null once the queue is closed.
   std::vector<CommandSlot> slots_;
+  std::vector<Block> retained_blocks_;     // The lent blocks of the commands that close() has abandoned.
   std::array<SlotPool, 4> pools_;          // By SlotKind.
   std::deque<CommandSlot*> unsent_slots_;  // They wait for space in the socket.
   size_t command_count_ = 0;

@@ -287,7 +287,7 @@ void HomeWriter::add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& 
   const uint64_t offset = context_.layout.get_row_offset(write.row);
   if (write.data != nullptr) {
     if (ios.empty() || ios.back().operation != DiskOperation::kWrite) {
-      ios.push_back({.operation = DiskOperation::kWrite});
+      ios.push_back({.operation = DiskOperation::kWrite, .lends_blocks = true});
       ios.back().buffers.reserve(max_block_count);
       ios.back().ranges.reserve(max_block_count);
     }

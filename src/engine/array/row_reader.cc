@@ -73,7 +73,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       targets.reserve(block_count);
     }
     uint32_t member = 0;
-    MemberIo io{};
+    MemberIo io{.lends_blocks = true};
     Targets targets{};
   };
 

@@ -52,7 +52,11 @@ struct DiskRequest {
   DiskOperation operation = DiskOperation::kRead;
   bool force_unit_access = false;  // For kWrite and kWriteZeroes.
   bool prevents_merging = false;   // The request must not hang or fail because an adjacent one does.
-  uint64_t offset = 0;             // Offset, length, and each buffer's address and size are multiples of kBlockSize.
+  // Each buffer is the data of a Block, so the connection may transfer it without a copy. If the request fails, the
+  // disk may still access those blocks, and the connection keeps references to them. The caller must not use them then,
+  // except to read those of a write.
+  bool lends_blocks = false;
+  uint64_t offset = 0;  // Offset, length, and each buffer's address and size are multiples of kBlockSize.
   uint64_t length = 0;
   std::span<const iovec> buffers;    // For kRead and kWrite: `length` bytes in at most 1024 buffers.
   ReadConsumer* consumer = nullptr;  // For kRead, instead of buffers, if the connection can stream.
@@ -92,7 +96,8 @@ class DiskConnection {
   // Requests that are submitted in one iteration of the event loop are sent as one batch. Queue depth is unlimited.
   virtual void submit(DiskRequest& request) = 0;
   // Completes outstanding and later requests with kUnavailable, without waiting for the disk. The disk may hold them
-  // for ever, but no longer accesses their buffers: a late write stores the data that was submitted, or a part of it.
+  // for ever, but no longer accesses their buffers, except lent blocks. A late write stores the data that was
+  // submitted, or a part of it.
   virtual void close() = 0;
 };
 

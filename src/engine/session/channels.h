@@ -35,6 +35,7 @@ struct MemberIo {
   bool force_unit_access = false;
   bool counts_media_error = true;  // False if the blocks are known to be damaged.
   bool accepts_leases = false;     // With `consumer`: any part may arrive in `leased_parts` instead.
+  bool lends_blocks = false;       // As in DiskRequest.
   uint64_t offset = 0;
   uint64_t length = 0;
   absl::InlinedVector<iovec, 2> buffers;

@@ -301,6 +301,56 @@ ECVOL_COROUTINE_TEST_P(DiskContractTest, CloseCompletesTheRequestsOfAHungDiskAnd
   EXPECT_EQ(std::ranges::count(read.buffer.get_bytes(), kReusedValue), 0);
 }
 
+ECVOL_COROUTINE_TEST_P(DiskContractTest, LentBlocksAreTransferredInOrder) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  // A request that prevents merging goes to the helper of a block device.
+  for (const bool prevents_merging : {false, true}) {
+    for (const uint64_t block_count : {1, 2, 33, 100}) {
+      const std::string content = make_random_bytes(block_count * kBlockSize, 2 * block_count + prevents_merging);
+      TestRequest write(kWrite, kMiB, content.size());
+      TestRequest read(kRead, kMiB, content.size());
+      write.prevents_merging = read.prevents_merging = prevents_merging;
+      std::ranges::copy(content, write.buffer.data());
+      EXPECT_EQ(co_await write.lend_blocks().execute_on(*connection), kOk);
+      EXPECT_EQ(co_await read.lend_blocks().execute_on(*connection), kOk);
+      read.copy_blocks_to_buffer();
+      EXPECT_TRUE(std::ranges::equal(read.buffer.get_bytes(), write.buffer.get_bytes())) << block_count;
+      EXPECT_TRUE(std::ranges::all_of(read.blocks, &Block::is_unique));
+    }
+  }
+}
+
+ECVOL_COROUTINE_TEST_P(DiskContractTest, LentBlocksOfAHungDiskAreNotReused) {
+  constexpr uint8_t kOldValue = 1;
+  constexpr uint8_t kNewValue = 2;
+  constexpr uint8_t kReusedValue = 3;
+  Connection connection = co_await test.connect_disk(kReserve);
+  EXPECT_EQ(co_await write_value(*connection, 0, 4 * kMiB, kOldValue), kOk);
+  test.backend->set_hung(true);
+  std::deque<TestRequest> requests;
+  for (uint64_t index = 0; index < 40; ++index) {
+    const uint64_t offset = 3 * index * kBlockSize;
+    const uint64_t size = (index % 10 == 0 ? 3 : 1) * kBlockSize;
+    connection->submit(requests.emplace_back(kWrite, offset, size, kNewValue).lend_blocks());
+    connection->submit(requests.emplace_back(kRead, 2 * kMiB + offset, size).lend_blocks());
+  }
+  EXPECT_EQ(co_await requests.front().wait_for_code(kHoldDuration), kDeadlineExceeded);
+  connection.reset();
+  for (TestRequest& request : requests) EXPECT_NE(co_await request.wait_for_code(), kDeadlineExceeded);
+  requests.clear();
+  // The pool hands out the most recently released blocks first.
+  TestRequest reused(kWrite, 0, kMiB, kReusedValue);
+  reused.lend_blocks();
+
+  test.backend->set_hung(false);
+  connection = co_await test.connect_disk(kReserve, 2);
+  reused.copy_blocks_to_buffer();
+  EXPECT_TRUE(reused.is_filled_with(kReusedValue));
+  TestRequest read(kRead, 0, kMiB);
+  EXPECT_EQ(co_await read.execute_on(*connection), kOk);
+  EXPECT_EQ(std::ranges::count(read.buffer.get_bytes(), kReusedValue), 0);
+}
+
 ECVOL_COROUTINE_TEST_P(DiskContractTest, HeldWriteNeverFollowsTheNextReservation) {
   Connection connection = co_await test.connect_disk(kReserve);
   test.backend->set_hung(true);

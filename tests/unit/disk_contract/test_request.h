@@ -23,6 +23,18 @@ struct TestRequest final : DiskRequest {
     buffers = vectors;
   }
 
+  // Replaces the buffers by blocks with their content.
+  TestRequest& lend_blocks() {
+    lends_blocks = true;
+    for (iovec& vector : vectors)
+      vector.iov_base = blocks.emplace_back(Block::copy_from(static_cast<uint8_t*>(vector.iov_base))).data();
+    return *this;
+  }
+  void copy_blocks_to_buffer() const {
+    for (size_t index = 0; index < blocks.size(); ++index)
+      std::ranges::copy(blocks[index].get_bytes(), buffer.data() + index * kBlockSize);
+  }
+
   void complete(Status status) override {
     ECVOL_CHECK(!result.has_value());
     result = std::move(status);
@@ -46,6 +58,7 @@ struct TestRequest final : DiskRequest {
 
   AlignedBuffer buffer;
   std::vector<iovec> vectors;
+  std::vector<Block> blocks;
   std::optional<Status> result;
   Notifier completed;
   uint64_t progress_count = 0;
