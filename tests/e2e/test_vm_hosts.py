@@ -99,8 +99,11 @@ def test_guest_keeps_its_data(start_cluster, work_directory):
         console.run_command("echo saved >/markers && sync")
         host.run_section("Back up a running guest")
         host.run_section("Incremental backups")
-        host.run_commands("qemu-img convert -O raw vm1-monday/vda.qcow2 backup.img")
-        assert "saved" in host.run_commands(f"debugfs -R 'cat /markers' 'backup.img?offset={MIB}'")
+        # After `sync`, an inode may be only in the ext4 journal, which debugfs does not replay.
+        host.run_commands("qemu-img convert -O raw vm1-monday/vda.qcow2 backup.img && "
+                          "dd if=backup.img of=partition.img bs=1M skip=1 conv=sparse && "
+                          "e2fsck -p -E journal_only partition.img && e2fsck -fn partition.img")
+        assert host.run_commands("debugfs -R 'cat /markers' partition.img 2>/dev/null") == "saved"
 
         host.run_commands(f"""({SECTIONS["Migrate a running guest"].replace("--live", "--live --bandwidth 1")}) &
             until [[ $(virsh domjobinfo vm1) == *"Data processed"* ]]; do sleep 0.1; done
