@@ -140,28 +140,34 @@ TEST(ProgressTest, RecoveryWaitsForASlowDiskWhileAnotherCatchesUp) {
 }
 
 TEST(ProgressTest, PreemptedStandbyLeavesNoPromiseOnAnOfflineDisk) {
-  uint64_t promised_count = 0;
-  for (uint64_t seed = 0; seed < 8; ++seed) {
+  uint64_t strict_seed_count = 0;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
     TestSet set(3, 2, seed);
     set.require_ok(set.call(set.get_controller().set_disk_offline(3)));
     set.run_for(20ms);
     const uint64_t old_term = read_superblock(set.get_disk(3))->promised_term;
     set.crash_controller();
-    set.get_cluster().start_controller();
+    Node& other_node = set.get_cluster().start_controller();
     set.start_controller();
-    set.run_for(500ms);
+    // A disk may answer a preempted standby by closing the connection. That looks like a failure of the disk, so the
+    // standby's next attempt includes every member.
+    const auto has_failed_attempt = [&] {
+      return other_node.controller->get_status().outage_cause == OutageCause::kTakeoverFailed ||
+             set.get_status().outage_cause == OutageCause::kTakeoverFailed;
+    };
+    const bool may_include_offline_disk = set.get_scheduler().run_until(has_failed_attempt, 500ms);
+    strict_seed_count += may_include_offline_disk ? 0 : 1;
+    if (may_include_offline_disk) set.run_for(500ms);
     measure_takeover_seconds(set);
     // No controller reads an offline disk, so a higher promise there would stay unnoticed until it is online.
     const uint64_t promised_term = read_superblock(set.get_disk(3))->promised_term;
     const uint64_t term = set.get_status().term;
-    EXPECT_TRUE(promised_term == old_term || promised_term == term) << "seed " << seed;
-    promised_count += promised_term != old_term ? 1 : 0;
+    EXPECT_TRUE(promised_term == old_term || (may_include_offline_disk && promised_term == term)) << "seed " << seed;
     set.require_ok(set.call(set.get_controller().set_disk_online(3, "")));
     set.wait_for_state(SetState::kHealthy);
     EXPECT_EQ(set.get_status().term, term) << "seed " << seed;
   }
-  // Only the attempt after a failed one includes the disk.
-  EXPECT_LE(promised_count, 2);
+  EXPECT_GT(strict_seed_count, 0);
 }
 
 TEST(ProgressTest, RecoveryStopsWaitingForASlowJournalScan) {
