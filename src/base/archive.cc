@@ -3,11 +3,16 @@
 #include <isa-l/crc.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cstring>
 
 #include "base/status.h"
 
 namespace ecvol {
+namespace {
+constexpr size_t kMaxFieldHeaderSize = 5 + 10;  // A key of 32 bits and a length of 64 bits.
+}  // namespace
 
 static_assert(std::endian::native == std::endian::little,
               "fixed-width on-disk fields are copied as they are in memory");
@@ -48,7 +53,12 @@ void TaggedEncoder::finish_field(uint32_t tag, bool is_required, size_t offset) 
     return;
   }
   encoder_(2 * tag + (is_required ? 1 : 0), end - offset);
-  std::rotate(bytes.data() + offset, bytes.data() + end, bytes.data() + bytes.size());
+  // std::rotate would swap byte by byte.
+  std::array<uint8_t, kMaxFieldHeaderSize> header;
+  const size_t header_size = bytes.size() - end;
+  std::memcpy(header.data(), &bytes[end], header_size);
+  std::memmove(&bytes[offset + header_size], &bytes[offset], end - offset);
+  std::memcpy(&bytes[offset], header.data(), header_size);
 }
 
 TaggedDecoder::TaggedDecoder(Decoder& decoder) : decoder_(decoder) {

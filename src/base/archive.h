@@ -31,6 +31,7 @@ concept TaggedRecord = requires(T& record, TaggedDecoder& archive) { T::visit_ta
 
 class Encoder {
  public:
+  Encoder() { bytes_.reserve(kInitialCapacity); }
   static bool has_version(uint32_t format_version) { return kFormatVersion >= format_version; }
   template <typename... Fields>
   void operator()(const Fields&... fields) {
@@ -39,6 +40,8 @@ class Encoder {
   std::vector<uint8_t>& get_bytes() { return bytes_; }
 
  private:
+  static constexpr size_t kInitialCapacity = 512;
+
   template <TaggedRecord T>
   void encode_field(const T& record);
   template <typename T>

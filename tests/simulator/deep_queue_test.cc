@@ -53,35 +53,37 @@ std::vector<Status> run_queue(TestSet& set, VolumeModel& volume, Request request
   return results;
 }
 
-TEST(DeepQueueTest, SlowDisksThatAnswerFailNoRead) {
-  // With the longer absence timeout, the backlog ends no session.
-  for (const auto& [block_duration, absence_timeout] :
-       {std::pair{20us, 100ms}, {200us, 100ms}, {500us, 100ms}, {5000us, 100ms}, {500us, 400ms}, {1000us, 400ms}}) {
-    SCOPED_TRACE(fmt::format("block_duration={} s, absence_timeout={} s", to_seconds(block_duration),
-                             to_seconds(absence_timeout)));
-    ClusterOptions options = make_large_request_options();
-    options.engine.absence_timeout = absence_timeout;
-    TestSet set(options);
-    VolumeModel& volume = set.create_full_volume();
-    limit_read_rate(set, block_duration);
-    const bool is_overloaded = block_duration > 20us;
-    if (is_overloaded) set.get_cluster().suspend_reply_bound_until(kNoDeadline);
-    // The hedge delay adapts to the latency.
-    for (int count = 0; count < 40; ++count) set.read_blocks(volume, 0, kReadSize / kBlockSize).IgnoreError();
-    // The second queue meets the backlog of the first.
-    for (int count = 0; count < 2; ++count) {
-      const std::vector<Status> results =
-          run_queue(set, volume, {RequestType::kRead, 0, kReadSize}, kQueueDepth, is_overloaded ? 1min : kReplyBound);
-      ASSERT_EQ(results.size(), kQueueDepth);
-      const bool had_outage = set.get_status().counters.at("disconnects") > 2;
-      for (const Status& result : results)
-        EXPECT_TRUE(result.ok() || (block_duration == 5000us && had_outage && absl::IsUnavailable(result))) << result;
-    }
-    set.set_delay_function(nullptr);
-    set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time());
-    set.run_for(1s);
-    set.verify_volumes();
+// The parameters are the duration of a block's read and the absence timeout. With the longer timeout, the backlog ends
+// no session.
+class SlowDiskQueueTest : public testing::TestWithParam<std::pair<Duration, Duration>> {};
+INSTANTIATE_TEST_SUITE_P(Durations, SlowDiskQueueTest,
+                         testing::Values(std::pair{20us, 100ms}, std::pair{200us, 100ms}, std::pair{500us, 100ms},
+                                         std::pair{5000us, 100ms}, std::pair{500us, 400ms}, std::pair{1000us, 400ms}));
+
+TEST_P(SlowDiskQueueTest, SlowDisksThatAnswerFailNoRead) {
+  const auto [block_duration, absence_timeout] = GetParam();
+  ClusterOptions options = make_large_request_options();
+  options.engine.absence_timeout = absence_timeout;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  limit_read_rate(set, block_duration);
+  const bool is_overloaded = block_duration > 20us;
+  if (is_overloaded) set.get_cluster().suspend_reply_bound_until(kNoDeadline);
+  // The hedge delay adapts to the latency.
+  for (int count = 0; count < 40; ++count) set.read_blocks(volume, 0, kReadSize / kBlockSize).IgnoreError();
+  // The second queue meets the backlog of the first.
+  for (int count = 0; count < 2; ++count) {
+    const std::vector<Status> results =
+        run_queue(set, volume, {RequestType::kRead, 0, kReadSize}, kQueueDepth, is_overloaded ? 1min : kReplyBound);
+    ASSERT_EQ(results.size(), kQueueDepth);
+    const bool had_outage = set.get_status().counters.at("disconnects") > 2;
+    for (const Status& result : results)
+      EXPECT_TRUE(result.ok() || (block_duration == 5000us && had_outage && absl::IsUnavailable(result))) << result;
   }
+  set.set_delay_function(nullptr);
+  set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time());
+  set.run_for(1s);
+  set.verify_volumes();
 }
 
 TEST(DeepQueueTest, OutageEndsRequestsThatWaitForAdmissionWithinTheBound) {

@@ -268,7 +268,12 @@ class SwitchCrashTest : public testing::TestWithParam<std::tuple<Victim, uint32_
     set.start_load(4, 300us);
     SimulatedDisk& target = set.replace_member(0);
     Scheduler& scheduler = set.get_scheduler();
-    EXPECT_TRUE(scheduler.run_until([&] { return set.get_status().counters.at("completed_copies") == 1; }, 5s));
+    // The status is slow to compute, and only the control thread changes this counter.
+    const auto is_copied = [&, callback_count = uint64_t{0}]() mutable {
+      const uint64_t count = set.get_node().executors.front()->get_callback_count();
+      return std::exchange(callback_count, count) != count && set.get_status().counters.at("completed_copies") == 1;
+    };
+    EXPECT_TRUE(scheduler.run_until(is_copied, 5s));
     uint64_t executed_count = 0;
     set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo&) { ++executed_count; });
     scheduler.run_until([&] { return executed_count >= operation_count; }, 1s);
