@@ -39,3 +39,10 @@ time without redundancy. But recovery treats rows ahead of a cursor differently 
   | No window starts after one that is behind a fence (not kept) | Below 150, but a slow survivor's repairs made a rebuild take 2.7 s, against a limit of 0.31 |
   | The cursor passes a row that another fence holds | 155 in 150 seeds |
   | That, and windows are abandoned after an eighth of `absence_timeout`, not a quarter | 62 in 150 seeds |
+
+## The setting for an unconditional pause
+
+`engine.unconditional_pause` restored the old pause, and only tests used it, so it was deleted before its release. The tests of stored sets use a cap of 1 B/s instead.
+The simulator keeps the engine's field. Without it, 12 directed tests fail, and the event hashes show that 40 more would silently stop testing their dirty rows and cursors.
+A cap is no substitute there: it lets one row pass in each term, and also stops the repairs and scrubs that those tests need. The random runs had never used the product's pause.
+1,000 seeds passed with it, and every third seed now does.

@@ -66,7 +66,6 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("engine.max_mirrored_block_count", engine.max_mirrored_block_count, make_count_codec(0, 8192)),
       bind_setting("engine.max_dirty_bytes", engine.max_dirty_bytes, make_size_codec(kMiB)),
       bind_setting("engine.checksum_cache_size", engine.checksum_cache_size, make_size_codec(0)),
-      bind_setting("engine.unconditional_pause", engine.is_pause_unconditional, make_boolean_codec()),
       bind_setting("engine.max_journal_bytes", engine.max_journal_bytes, make_size_codec(kMiB)),
 
       bind_setting("resources.foreground_thread_count", resources.foreground_thread_count, thread_count),

@@ -220,11 +220,14 @@ def read_images(cluster):
     return [Path(disk["file"]).read_bytes() for disk in cluster.disks]
 
 
-def start_on_images(start_cluster, images, *arguments):
-    """Returns a cluster whose disks hold `images`, and whose controller is stopped."""
-    # Most stored sets are paused without redundancy, and stay so until the test resumes the rebuild.
+def start_on_images(start_cluster, images, is_capped=False):
+    """Returns a cluster whose disks hold `images`, and whose controller is stopped.
+
+    Most stored sets have no redundancy, so their pause holds no repair. With `is_capped`, each start of the controller
+    repairs at most one row until the test raises the cap.
+    """
     cluster = start_cluster("--extra-disks", len(images) - MEMBER_COUNT,
-                            "--controller-argument=--set=engine.unconditional_pause=true", *arguments,
+                            f"--controller-argument=--set=pacer.max_bytes_per_second={1 if is_capped else 0}B/s",
                             **GEOMETRY | {"disk_size": len(images[0])})
     cluster.run_verb("down")
     cluster.delete_members_file()

@@ -169,7 +169,7 @@ def test_lost_header_admits_only_the_stored_holders_of_a_name(start_cluster):
 
 
 def test_damaged_catalog_of_format_version_1_records_the_holders_of_intact_volumes(start_cluster):
-    cluster = start_on_images(start_cluster, load_images(1))
+    cluster = start_on_images(start_cluster, load_images(1), is_capped=True)
     # These p + 1 unused blocks of the volume table are in one row.
     for copy in (0, 1):
         for index in (5, 21, 37):

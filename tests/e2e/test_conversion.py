@@ -40,8 +40,7 @@ def list_different_volumes(actual, expected):
 
 @pytest.mark.parametrize("version, state", [(1, "computing"), (2, "converting")])
 def test_stored_set_converts_under_load_and_across_crashes(start_cluster, version, state):
-    cluster = start_on_images(start_cluster, load_images(version),
-                              f"--controller-argument=--set=pacer.max_bytes_per_second={SLOW_RATE}")
+    cluster = start_on_images(start_cluster, load_images(version), is_capped=True)
     volumes, generator = get_expected_volumes(), random.Random(version)
 
     def crash_controller(expected_state):
@@ -58,7 +57,7 @@ def test_stored_set_converts_under_load_and_across_crashes(start_cluster, versio
 
         wait_until(write_and_compare, f"fewer than {byte_count} bytes to convert")
 
-    # The conversion waits for the paused rebuild.
+    # The conversion waits for the rebuild.
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("rebuilding")
     crash_controller("rebuilding")
@@ -66,12 +65,14 @@ def test_stored_set_converts_under_load_and_across_crashes(start_cluster, versio
     assert count_remaining_bytes(cluster) == cluster.get_status()["scrub"]["total_bytes"]
 
     cluster.run_admin("rebuild", "resume")
+    cluster.run_admin("rebuild", "set", "--cap", SLOW_RATE)
     cluster.wait_for_state("healthy")
     for _ in range(CRASH_COUNT):
         write_until_below(max(count_remaining_bytes(cluster), 1))
         remaining_bytes = count_remaining_bytes(cluster)
         crash_controller("healthy")
         assert count_remaining_bytes(cluster) <= remaining_bytes
+        cluster.run_admin("rebuild", "set", "--cap", SLOW_RATE)
     cluster.run_admin("rebuild", "set", "--cap", 0)
     write_until_below(1)
 

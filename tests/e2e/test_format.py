@@ -26,12 +26,12 @@ def set_format(image, version, flags):
 def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, version):
     stored_images = load_images(version)
     stored_cursor = SetReader(stored_images).state.slots[REBUILDING_MEMBER].cursor
-    cluster = start_on_images(start_cluster, stored_images)
+    cluster = start_on_images(start_cluster, stored_images, is_capped=True)
     assert json.loads(run_ecvol("examine", "--json", cluster.disks[0]["uri"]).stdout)["format_version"] == version
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("rebuilding")
     status = cluster.get_status()
-    assert status["members"][REBUILDING_MEMBER]["rebuild"]["checkpoint_bytes"] == stored_cursor * BLOCK_SIZE
+    assert status["members"][REBUILDING_MEMBER]["rebuild"]["checkpoint_bytes"] // BLOCK_SIZE - stored_cursor in (0, 1)
     assert status["members"][DIRTY_MEMBER]["dirty_bytes"] > 0
     assert status["counters"]["recovered_records"] > status["counters"]["replayed_intents"] > 0
     assert list_different_blocks(read_volumes(cluster)) == []
@@ -72,7 +72,7 @@ def test_stored_set_recovers_while_p_members_are_absent(start_cluster, version):
 def test_stored_set_keeps_its_checksums_error_counts_and_volume_settings(start_cluster, version, expected_events):
     images = load_images(version)
     expected_counts = [slot.checksum_error_count for slot in SetReader(images).state.slots[:len(images)]]
-    cluster = start_on_images(start_cluster, images)
+    cluster = start_on_images(start_cluster, images, is_capped=True)
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("rebuilding")
     assert run_json(cluster, "volume", "show", "first")["max_iops"] == STORED_MAX_IOPS
@@ -101,8 +101,8 @@ def test_free_extents_of_a_crashed_set_are_zeroed_before_their_use(start_cluster
     extent = next(extent for extent, (volume_id, _) in enumerate(owners) if volume_id == 0 and extent > first_used)
     size = state.extent_stripe_count * state.strip_block_count * BLOCK_SIZE
     offset = reader.stripe_area_offset + extent * size
-    cluster = start_on_images(start_cluster,
-                              [bytes(image[:offset]) + b"x" * size + bytes(image[offset + size:]) for image in images])
+    images = [bytes(image[:offset]) + b"x" * size + bytes(image[offset + size:]) for image in images]
+    cluster = start_on_images(start_cluster, images, is_capped=True)
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("rebuilding")
     wait_until(lambda: cluster.get_status()["freeing_bytes"] == 0, "the zeroing")

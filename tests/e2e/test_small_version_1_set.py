@@ -12,7 +12,7 @@ from stored_set import (PHASE_COUNT, list_different_blocks, load_images, read_im
 
 @pytest.mark.parametrize("stop_verb", ["stop", "kill"])
 def test_converted_set_survives_the_loss_of_every_first_mib(start_cluster, stop_verb):
-    cluster = start_on_images(start_cluster, load_images(1))
+    cluster = start_on_images(start_cluster, load_images(1), is_capped=True)
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("rebuilding")
     wait_until(lambda: all(read_superblock(image).has_backup for image in read_images(cluster)), "all backups")
