@@ -20,14 +20,14 @@ constexpr size_t kReferenceEmulatorThreadCount = 8;
 constexpr double kReferenceWritesPerSecond = 150'000;
 constexpr uint64_t kReferenceDiskSize = 4 * kGiB;
 constexpr uint64_t kDiskSizeStep = 256 * kMiB;
-constexpr double kMemoryFractionForDisks = 0.6;
+constexpr double kMemoryFractionForDisks = 0.7;
 
 // The index and the blocks of the checksum table; the used blocks with their parities and table entries; and
-// the checksum log, the state log and the journal's headers.
+// the checksum log with its replica rows, the state log and the journal's headers.
 uint64_t estimate_store_size(uint64_t disk_size, uint32_t block_stride) {
   constexpr uint64_t kBytesPerUsedBlock = 64;
   return round_up(disk_size / 12'000 + disk_size / kBlockSize / block_stride * kBytesPerUsedBlock +
-                      std::min(disk_size / 4, 768 * kMiB),
+                      std::min(disk_size / 4, 1792 * kMiB),
                   kHugePageSize);
 }
 
