@@ -117,7 +117,8 @@ def test_request_with_an_id_can_be_repeated_after_a_restart(remote_set):
     send_twice("volume/create", name="db", size_bytes=2**23)
     remote_set.cluster.empty_cache()
     send_twice("volume/create", name="db", size_bytes=2**23)
-    for arguments in ({}, {"request_id": "r2"}, {"request_id": "r1", "identities": "alice"}):
+    other_requests: list[dict[str, str]] = [{}, {"request_id": "r2"}, {"request_id": "r1", "identities": "alice"}]
+    for arguments in other_requests:
         assert get_error_code("volume/create", name="db", size_bytes=2**23, **arguments) == "ALREADY_EXISTS"
     send_twice("volume/freeze", name="db")
     send_twice("volume/clone", template="db", names="a,b")
