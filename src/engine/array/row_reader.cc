@@ -513,15 +513,7 @@ Task<std::vector<std::optional<RowChecksums>>> read_checksums(Array& array, Chan
   TableBlocks blocks;
   // A merge may replace a block that was just read.
   for (bool is_reachable = true;;) {
-    std::vector<TableBlockId> ids;
-    for (size_t index = 0; index < rows.size(); ++index) {
-      if (results[index]) continue;
-      const std::optional<TableBlockId> id = array.checksums.find_checksums(
-          rows[index], array.context.layout.get_all_members(), blocks, results[index].emplace());
-      if (!id) continue;
-      results[index].reset();
-      if (ids.empty() || ids.back().index != id->index) ids.push_back(*id);
-    }
+    std::vector<TableBlockId> ids = array.checksums.find_missing_checksums(rows, blocks, results);
     if (ids.empty() || !is_reachable) co_return results;
     is_reachable = co_await read_table_blocks(array, channels, std::move(ids),
                                               {.deadline = array.context.get_io_deadline()}, blocks);

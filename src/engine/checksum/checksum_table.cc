@@ -158,17 +158,42 @@ void ChecksumTable::find_write_version(uint64_t table_row, RowChecksums& checksu
 
 std::optional<TableBlockId> ChecksumTable::find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
                                                           RowChecksums& checksums) {
+  ShardLock lock;
+  return find_row_checksums(row, positions, blocks, checksums, lock);
+}
+
+std::vector<TableBlockId> ChecksumTable::find_missing_checksums(std::span<const uint64_t> rows,
+                                                                const TableBlocks& blocks,
+                                                                std::span<std::optional<RowChecksums>> results) {
+  std::vector<TableBlockId> ids;
+  ShardLock lock;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (results[index]) continue;
+    const std::optional<TableBlockId> id =
+        find_row_checksums(rows[index], layout_.get_all_members(), blocks, results[index].emplace(), lock);
+    if (!id) continue;
+    results[index].reset();
+    if (ids.empty() || ids.back().index != id->index) ids.push_back(*id);
+  }
+  return ids;
+}
+
+std::optional<TableBlockId> ChecksumTable::find_row_checksums(uint64_t row, BitMask positions,
+                                                              const TableBlocks& blocks, RowChecksums& checksums,
+                                                              ShardLock& lock) {
   checksums.check = RowCheck::kNone;
   checksums.is_unconverted = false;
   if (!exists()) return std::nullopt;
   if (const std::optional<uint64_t> table_row = get_geometry().find_table_row(layout_, row)) {
+    lock.guard.reset();
     find_write_version(*table_row, checksums);
     return std::nullopt;
   }
   const uint64_t block_index = row / geometry_.block_row_count;
   const uint64_t region_index = row / region_span_;
   // Rows are uncovered before their entries are given up, so the test follows the lock.
-  const std::lock_guard lock(get_shard(region_index).mutex);
+  if (std::exchange(lock.block_index, block_index) != block_index || !lock.guard)
+    lock.guard.emplace(get_shard(region_index).mutex);
   checksums.is_loading = is_loading();
   checksums.is_unconverted = row >= get_unconverted_rows().begin;
   checksums.layout = &layout_;

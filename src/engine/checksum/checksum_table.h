@@ -48,6 +48,9 @@ class ChecksumTable {
   // Fills `checksums` for `positions`, or returns the block that must first be added to `blocks`.
   std::optional<TableBlockId> find_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
                                              RowChecksums& checksums);
+  // The same for each of `rows` whose result is empty. Consecutive rows of one table block share one lock acquisition.
+  std::vector<TableBlockId> find_missing_checksums(std::span<const uint64_t> rows, const TableBlocks& blocks,
+                                                   std::span<std::optional<RowChecksums>> results);
   uint32_t compute_entry(BlockLocation location, const uint8_t* block) const {
     return ecvol::compute_entry(hash_, layout_.get_address(location), block);
   }
@@ -181,7 +184,14 @@ class ChecksumTable {
     SmallMutex mutex;
     std::vector<CacheSlot> slots;
   };
+  // Holds at most one shard's mutex, for the lookups of one table block.
+  struct ShardLock {
+    std::optional<std::lock_guard<SmallMutex>> guard;
+    uint64_t block_index = 0;
+  };
 
+  std::optional<TableBlockId> find_row_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
+                                                 RowChecksums& checksums, ShardLock& lock);
   Shard& get_shard(uint64_t region) const { return shards_[region % shards_.size()]; }
   uint32_t get_index(BlockLocation location) const {
     return location.row % region_span_ * layout_.data_count + location.position;
