@@ -349,7 +349,9 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
       may_increase_fast = to_seconds(means->measured - means->baseline) < allowed_delay / 4;
     }
   }
-  if (is_destage_behind_ && has_redundancy_) return {std::min(factor, kDecreaseFactor), "backlog"};
+  // An enforced share is the rate around which the limit oscillates.
+  if (is_destage_behind_ && has_redundancy_)
+    return {std::min(factor, kDecreaseFactor), is_share_enforced_ ? "share" : "backlog"};
   if (factor < 1) return {factor, "latency"};
   if (!may_increase_fast) return {weight_factor(kIncreaseFactor), nullptr};
   if (is_slow_start_ || !has_tenants() || is_load_paused()) return {kMaxFactor, nullptr};

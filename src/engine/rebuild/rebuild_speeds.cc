@@ -44,9 +44,10 @@ void RebuildSpeeds::add_window(uint32_t slot, const WindowTiming& window) {
 void RebuildSpeeds::finish_sample(Slot& slot, const Sample& sample) {
   const double seconds_per_row = to_seconds(sample.decoding_time) / static_cast<double>(sample.row_count);
   // The share of the sample's time that a fast target would have needed.
+  // Under a cap, most of that time passes between the windows, and no target would shorten it.
+  const Duration total_time = std::max({sample.window_time, sample.decoding_time, 1ns});
   const double fast_share = std::clamp(
-      kFastWindowFactor * (1 - to_seconds(sample.max_write_time) / to_seconds(std::max(sample.window_time, 1ns))),
-      kMinFastShare, 1.0);
+      kFastWindowFactor * (1 - to_seconds(sample.max_write_time) / to_seconds(total_time)), kMinFastShare, 1.0);
   const std::optional<double> previous_seconds_per_row = std::exchange(slot.last_seconds_per_row, seconds_per_row);
   const double best_seconds_per_row = std::min(seconds_per_row, previous_seconds_per_row.value_or(seconds_per_row));
   const double survivor_seconds_per_row = std::min(

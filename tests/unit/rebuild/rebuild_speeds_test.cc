@@ -47,6 +47,13 @@ TEST_F(RebuildSpeedsTest, SlowSlotHasItsOwnSpeedUntilOneSampleIsFast) {
   EXPECT_FALSE(is_slow());
 }
 
+TEST_F(RebuildSpeedsTest, SlotThatIsMostlyIdleUnderACapIsNotSlow) {
+  for (int index = 0; index < 40; ++index, now_ += 80ms) {
+    run_round(19ms);
+    ASSERT_FALSE(is_slow()) << "index=" << index;
+  }
+}
+
 TEST_F(RebuildSpeedsTest, RepeatedStallsCountWithTheirWallTime) {
   for (int index = 0; index < 4; ++index) {
     run_for(200ms, 1ms);
