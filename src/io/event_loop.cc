@@ -135,13 +135,14 @@ void EventLoop::run() {
   while (!is_stopped_) {
     wait_for_events();
     const TimePoint start_time = get_time();
+    if (!options_.is_cooperative) start_occupied_interval(start_time);
     dispatch_events();
     complete_operations();
     run_timers();
     run_callbacks();
     submit_operations();
     run_batch_handlers();
-    if (!options_.is_cooperative) add_occupied_duration(get_time() - start_time);
+    if (!options_.is_cooperative) finish_occupied_interval(get_time() - start_time);
     run_background_handlers();
     submit_operations();
   }
@@ -149,8 +150,19 @@ void EventLoop::run() {
   running_loop = nullptr;
 }
 
-void EventLoop::add_occupied_duration(Duration duration) {
-  occupied_duration_.store(get_occupied_duration() + duration, std::memory_order_relaxed);
+void EventLoop::start_occupied_interval(TimePoint start_time) {
+  published_occupied_duration_.store(occupied_duration_ - start_time.time_since_epoch(), std::memory_order_relaxed);
+}
+
+void EventLoop::finish_occupied_interval(Duration duration) {
+  published_occupied_duration_.store(occupied_duration_ += duration, std::memory_order_relaxed);
+}
+
+Duration EventLoop::get_occupied_duration() const {
+  // The clock is read first, so a preemption of the caller cannot extend an interval that has ended.
+  const Duration now = std::chrono::steady_clock::now().time_since_epoch();
+  const Duration duration = published_occupied_duration_.load(std::memory_order_relaxed);
+  return duration < 0ns ? duration + now : duration;
 }
 
 void EventLoop::stop() {
@@ -271,18 +283,27 @@ void EventLoop::wait_for_events() {
 }
 
 bool EventLoop::poll_for_events(TimePoint deadline) {
-  for (TimePoint now = get_time(); !collect_events() && !has_remote_callbacks_.load(); now = yield_cpu(now)) {
-    if (now >= deadline || now < contention_end_time_) return false;
+  for (TimePoint now = get_time();; now = yield_cpu(now)) {
+    start_occupied_interval(now);
+    const bool has_work = collect_events() || has_remote_callbacks_.load();
+    if (!has_work && now < deadline && now >= contention_end_time_) continue;
+    finish_poll_interval(now);
+    return has_work;
   }
-  return true;
+}
+
+TimePoint EventLoop::finish_poll_interval(TimePoint start_time) {
+  const TimePoint now = get_time();
+  finish_occupied_interval(now - start_time > kMinSwitchDuration ? now - start_time : 0ns);
+  return now;
 }
 
 // Returns the time at which the thread continues. A neighbour that keeps the CPU for long does not yield. Polling would
 // then wait for its whole time slice, whereas a thread that wakes up preempts it.
 TimePoint EventLoop::yield_cpu(TimePoint start_time) {
+  start_occupied_interval(start_time);
   sched_yield();
-  const TimePoint now = get_time();
-  if (options_.is_cooperative && now - start_time > kMinSwitchDuration) add_occupied_duration(now - start_time);
+  const TimePoint now = finish_poll_interval(start_time);
   if (now - start_time < kMaxYieldDuration) return now;
   if (now - contention_start_time_ > kContentionInterval) {
     contention_start_time_ = start_time;

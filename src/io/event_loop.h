@@ -97,9 +97,10 @@ class EventLoop final : public Executor {
   // A timer never fires early.
   TimerId start_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override { timers_.remove_timer(timer); }
-  // For a cooperative loop, the time that it has yielded to other threads. For any other loop, the time that it has
-  // spent on anything except waiting and background handlers.
-  Duration get_occupied_duration() const override { return occupied_duration_.load(std::memory_order_relaxed); }
+  // The time in which other threads or the hypervisor had the CPU while the loop was polling or yielding. Unless the
+  // loop is cooperative, also the time that it has spent on anything except waiting and background handlers. Both
+  // include the current iteration or poll, so a stalled loop does not look idle.
+  Duration get_occupied_duration() const override;
 
   // Reports the current readiness of the non-blocking `descriptor`, and every later change.
   Status watch_descriptor(int descriptor, DescriptorWatcher& watcher);
@@ -138,7 +139,10 @@ class EventLoop final : public Executor {
   void run_callbacks();
   void run_batch_handlers();
   void run_background_handlers();
-  void add_occupied_duration(Duration duration);
+  void start_occupied_interval(TimePoint start_time);
+  void finish_occupied_interval(Duration duration);
+  // Counts the interval only if the thread has lost its CPU in it. Returns the time.
+  TimePoint finish_poll_interval(TimePoint start_time);
 
   struct KernelState;
 
@@ -158,7 +162,9 @@ class EventLoop final : public Executor {
   TimePoint contention_end_time_;
   int64_t poll_credit_ = 0;
   bool is_stopped_ = false;
-  std::atomic<Duration> occupied_duration_{};
+  Duration occupied_duration_{};  // Of the finished intervals.
+  // `occupied_duration_`, less the start time of the current interval if there is one, which makes it negative.
+  std::atomic<Duration> published_occupied_duration_{};
 
   alignas(64) SpinningMutex remote_mutex_;
   std::vector<Callback> remote_callbacks_;

@@ -5,6 +5,8 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <latch>
+
 #include "unit/io/test_support.h"
 
 namespace ecvol {
@@ -32,6 +34,24 @@ TEST(EventLoopTest, CountsCallbacksAndNotWaitsAsOccupied) {
   const Duration occupied_duration = loop.get_loop().get_occupied_duration();
   EXPECT_GE(occupied_duration, 20ms);
   EXPECT_LT(occupied_duration, std::chrono::steady_clock::now() - start_time - 20ms);
+}
+
+TEST(EventLoopTest, CountsAStalledIterationAsOccupiedBeforeItEnds) {
+  TestLoop loop;
+  std::latch stall_start(1);
+  std::latch stall_end(1);
+  loop.get_loop().post([&] {
+    stall_start.count_down();
+    stall_end.wait();
+  });
+  stall_start.wait();
+  const Duration first_duration = loop.get_loop().get_occupied_duration();
+  std::this_thread::sleep_for(20ms);
+  const Duration second_duration = loop.get_loop().get_occupied_duration();
+  stall_end.count_down();
+  loop.run_function([] {});
+  EXPECT_GE(second_duration - first_duration, 20ms);
+  EXPECT_GE(loop.get_loop().get_occupied_duration(), second_duration);
 }
 
 TEST(EventLoopTest, FiresTimersInDeadlineOrderExceptCancelledOnes) {
