@@ -119,7 +119,11 @@ uint64_t FragmentHeader::get_group_block_count() const {
 
 Block encode_fragment_header(const KeyedHash& hash, const FragmentHeader& header, const Uuid& disk_uuid,
                              uint64_t offset) {
-  const std::vector<uint8_t> body = encode_value(header);
+  // A new vector would be reallocated about eight times for each fragment.
+  thread_local Encoder encoder;
+  std::vector<uint8_t>& body = encoder.get_bytes();
+  body.clear();
+  encoder(header);
   ECVOL_CHECK(body.size() <= kBlockSize - sizeof(HeaderPrefix));
   const HeaderPrefix prefix{kMagic, compute_header_checksum(hash, body, disk_uuid, offset),
                             static_cast<uint32_t>(body.size())};

@@ -13,6 +13,9 @@ constexpr int kMinArrivalCount = 3;
 constexpr int kGapSampleCount = 32;
 // Headers are a small part of a record of this size.
 constexpr size_t kFilledBlockCount = 24;
+// On local drives a record of n blocks takes n + 4, and the home writes take 3 n. This is the smallest n for which the
+// drives get fewer than 5 bytes for each tenant byte (journal/write-latency.md).
+constexpr size_t kMinFilledBlockCount = 5;
 
 }  // namespace
 
@@ -31,8 +34,9 @@ void RecordFiller::record_empty_queue() {
   has_closed_loop_client_ = false;
 }
 
-bool RecordFiller::should_wait() const {
-  return kMinArrivalCount * mean_gap_ < interval_ && !has_closed_loop_client_ && block_count_ < kFilledBlockCount;
+bool RecordFiller::should_wait(bool prefers_latency) const {
+  return kMinArrivalCount * mean_gap_ < interval_ && !has_closed_loop_client_ &&
+         block_count_ < (prefers_latency ? kMinFilledBlockCount : kFilledBlockCount);
 }
 
 }  // namespace ecvol

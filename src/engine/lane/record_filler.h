@@ -20,7 +20,8 @@ class RecordFiller {
 
   void record_arrival(ClientPattern& client, size_t block_count, TimePoint now);
   void record_empty_queue();
-  bool should_wait() const;
+  // With `prefers_latency`, a record is filled as soon as it meets the limit of the bytes that local drives get.
+  bool should_wait(bool prefers_latency) const;
 
  private:
   const Duration interval_;

@@ -98,6 +98,12 @@ Task<> WriteQueue::run() {
   abort_requests();
 }
 
+// Larger records save packets on a network, and CPU time under overload.
+bool WriteQueue::should_wait_for_writes() const {
+  return whole_record_count_ > 0 ||
+         filler_.should_wait(journal_.get_channels().are_members_local() && !budget_.is_overloaded(context_.options));
+}
+
 bool WriteQueue::has_only_undestageable_blocks() const {
   return budget_.undestageable_bytes != 0 && budget_.dirty_bytes == 0 && budget_.unsettled_bytes == 0;
 }

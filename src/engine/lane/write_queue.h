@@ -71,7 +71,7 @@ class WriteQueue {
   };
 
   // Until `group_commit_delay` after the last record.
-  bool should_wait_for_writes() const { return whole_record_count_ > 0 || filler_.should_wait(); }
+  bool should_wait_for_writes() const;
   bool can_admit(const WriteStream& stream) const;
   uint32_t get_admission_floor(uint64_t block_count) const;
   bool try_reserve(uint64_t block_count, uint32_t floor);
