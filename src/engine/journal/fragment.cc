@@ -119,19 +119,19 @@ uint64_t FragmentHeader::get_group_block_count() const {
 
 Block encode_fragment_header(const KeyedHash& hash, const FragmentHeader& header, const Uuid& disk_uuid,
                              uint64_t offset) {
-  // A new vector would be reallocated about eight times for each fragment.
+  // The buffer is reused, and has the layout of the block. On Zen 3, memcpy() is many times slower if the target's
+  // offset in its page is a few bytes above the source's (journal/write-latency.md).
   thread_local Encoder encoder;
-  std::vector<uint8_t>& body = encoder.get_bytes();
-  body.clear();
+  std::vector<uint8_t>& bytes = encoder.get_bytes();
+  bytes.resize(sizeof(HeaderPrefix));
   encoder(header);
-  ECVOL_CHECK(body.size() <= kBlockSize - sizeof(HeaderPrefix));
+  ECVOL_CHECK(bytes.size() <= kBlockSize, bytes.size());
+  const Bytes body = Bytes(bytes).subspan(sizeof(HeaderPrefix));
   const HeaderPrefix prefix{kMagic, compute_header_checksum(hash, body, disk_uuid, offset),
                             static_cast<uint32_t>(body.size())};
-  Block block = Block::allocate();
-  std::memcpy(block.data(), &prefix, sizeof(prefix));
-  std::memcpy(block.data() + sizeof(prefix), body.data(), body.size());
-  std::memset(block.data() + sizeof(prefix) + body.size(), 0, kBlockSize - sizeof(prefix) - body.size());
-  return block;
+  std::memcpy(bytes.data(), &prefix, sizeof(prefix));
+  bytes.resize(kBlockSize);
+  return Block::copy_from(bytes.data());
 }
 
 std::optional<FragmentHeader> decode_fragment_header(const KeyedHash& hash, const Block& block, const Uuid& disk_uuid,
