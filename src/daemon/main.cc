@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#ifdef ECVOL_USE_MIMALLOC
+#include <mimalloc.h>
+#endif
 
 #include "admin/disk_arguments.h"
 #include "daemon/daemon.h"
@@ -20,6 +23,14 @@ constexpr int kExitUsage = 2;
 int report_error(const Status& error, int exit_code) {
   fmt::print(stderr, "ecvold: {}\n", escape_control_characters(get_message(error)));
   return exit_code;
+}
+
+// Returning free pages interrupts every CPU of the process, and reusing them locks its address space, so one stalled
+// thread then stalls the others. mimalloc's default delay of 25 ms causes hundreds of both in a second.
+void delay_release_of_free_pages() {
+#ifdef ECVOL_USE_MIMALLOC
+  mi_option_set(mi_option_decommit_delay, 10s / 1ms);
+#endif
 }
 
 void add_options(CLI::App& app, ConfigurationSource& source) {
@@ -83,6 +94,7 @@ int run_program(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("ecvold"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
   start_connection_log();
+  delay_release_of_free_pages();
   const Status status = run_daemon(std::move(source), *std::move(configuration));
   return status.ok() ? 0 : report_error(status, kExitError);
 }
