@@ -72,8 +72,9 @@ class Controller {
   Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);
   // Refuses to shrink.
   Task<Status> resize_volume(std::string name, uint64_t size);
-  // Refuses while the volume is open, attached or protected, or has clones.
-  Task<Status> delete_volume(std::string name);
+  // Refuses while the volume is open, attached or protected, or has clones. Without `deletes_snapshots`, it also
+  // refuses a volume that lists snapshots.
+  Task<Status> delete_volume(std::string name, bool deletes_snapshots = false);
   // Makes the volume a template, whose content and size never change. Refuses a clone, and a volume that is open or
   // attached. Succeeds for a template.
   Task<Status> freeze_volume(std::string name);
@@ -83,6 +84,17 @@ class Controller {
   // Copies blocks of a clone's template for a quarter of the I/O timeout, and returns the bytes that remain for further
   // calls. With 0, the volume has no template. Tenants keep using it meanwhile.
   Task<Result<uint64_t>> flatten_volume(std::string name);
+  // Creates the snapshot `name` of all `volume_names` at one point in time, or of none. `name` follows the rules of a
+  // volume's name. Fails with kAlreadyExists if one of the volumes lists it, and with kResourceExhausted without space.
+  Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds);
+  // Fails with kNotFound, and deletes nothing, unless each volume lists `name`. Open handles fail afterwards. Space is
+  // freed once no older snapshot of the volume remains.
+  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names);
+  // A read-only handle, which does not count in the volume's `open_count`. Its identity is "<volume's>/<name>@<nonce>".
+  // Fails with kNotFound if the snapshot is missing or expired, or if `nonce` is neither 0 nor the snapshot's.
+  Task<Result<std::shared_ptr<Volume>>> open_snapshot(std::string volume_name, std::string name, uint64_t nonce = 0);
+  // Sets `size` aside for the volume's snapshots, rounded up to whole extents.
+  Task<Status> set_snapshot_reserve(std::string volume_name, uint64_t size);
   // Gives up the damaged parts of the catalog. Extents whose volume's entry is lost become volumes "recovered-ID".
   Task<Status> restore_catalog();
 

@@ -158,6 +158,9 @@ struct SetStatus {
   uint64_t volume_count = 0;            // With the templates and the clones.
   uint64_t template_count = 0;
   uint64_t clone_count = 0;
+  uint64_t snapshot_count = 0;  // Without the expired ones.
+  uint64_t expired_snapshot_count = 0;
+  uint64_t snapshot_bytes = 0;  // The extents of all undo logs.
   uint64_t destage_backlog_bytes = 0;
   uint64_t undestageable_bytes = 0;  // The part of the backlog that waits for damaged rows.
   uint64_t bad_block_count = 0;

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "engine/volume/attachment.h"
+#include "engine/volume/snapshot_info.h"
 
 namespace ecvol {
 
@@ -35,6 +36,9 @@ struct VolumeInfo {
   std::vector<std::pair<std::string, std::string>> retired_name_holders;
   std::string template_name;  // Empty unless the volume is a clone whose template is listed.
   uint32_t clone_count = 0;
+  std::vector<SnapshotInfo> snapshots;  // Oldest first.
+  uint64_t snapshot_bytes = 0;          // The extents of their undo logs.
+  uint64_t snapshot_reserve_bytes = 0;  // No snapshot expires while `snapshot_bytes` need not exceed it.
 };
 
 // Changes the `attributes` or the `attachments` of its argument or removes holders from its two lists, or returns the
@@ -53,7 +57,9 @@ struct AllocationRun {
 //   kOutOfRange       the range ends after get_size()
 //   kInvalidArgument  a read or write is larger than the maximum request size
 //   kUnavailable      the I/O timeout expired. A write waits longer while other writes keep committing.
-//   kPermissionDenied a write to a template
+//   kPermissionDenied a write to a template or a snapshot
+//   kNotFound         the snapshot is deleted or has expired
+//   kResourceExhausted  the indexes of the snapshots that are being read would exceed `max_snapshot_index_bytes`
 //   kDataLoss         the range has a bad block
 //   kAborted          the controller is no longer active. The handle stays unusable, and a server closes the client's
 //                     connection without a reply, so that the client repeats the request on the active controller.

@@ -1,0 +1,24 @@
+// What the engine reports about a snapshot.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ecvol {
+
+// Of one volume, expired ones included. Long names lower it, because their encoding has at most 2 KiB.
+inline constexpr size_t kMaxSnapshotCount = 64;
+
+struct SnapshotInfo {
+  std::string name;    // Unique within its volume.
+  uint64_t nonce = 0;  // Positive. No other snapshot of the volume ever has it.
+  // Positive if the snapshot was created together with those of other volumes, which have the same value.
+  uint32_t group_id = 0;
+  uint64_t created_unix_seconds = 0;
+  uint64_t size_bytes = 0;  // Of the volume at the creation.
+  // The extents that hold the old content of the blocks written between this snapshot and the next listed one.
+  uint64_t log_bytes = 0;
+  bool is_expired = false;  // Its content is given up. It stays listed until it is deleted.
+};
+
+}  // namespace ecvol
