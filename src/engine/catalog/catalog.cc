@@ -97,6 +97,9 @@ Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, 
                 },
                 [this](uint32_t volume_id, StoredTrim trim) {
                   return run_on(catalog_lane_.get_executor(), store_.store_trim(volume_id, trim));
+                },
+                [this](uint32_t log_id, bool may_expire) {
+                  return run_on(catalog_lane_.get_executor(), allocate_log_extent(log_id, may_expire));
                 }} {
   for (const VolumeLane& lane : volume_lanes_) drainers_.emplace_back(array_, *lane.lane);
   context_.scope.watch(changed_);
@@ -141,6 +144,7 @@ void Catalog::update_totals() {
   totals_.freeing_bytes = deleted_count * layout_.get_extent_size();
   totals_.volume_count = volume_ids_.size();
   count_clones();
+  count_snapshots();
   changed_.notify_all();
 }
 
@@ -172,7 +176,10 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .has_unknown_former_holders = totals_.is_damaged && store_.is_header_lost(),
           .retired_name_holders = std::move(retired_name_holders),
           .template_name = template_entry == entries_.end() ? "" : template_entry->second.volume.name,
-          .clone_count = entry.clone_count};
+          .clone_count = entry.clone_count,
+          .snapshots = describe_snapshots(entry),
+          .snapshot_bytes = entry.count_log_extents() * layout_.get_extent_size(),
+          .snapshot_reserve_bytes = volume.snapshot_reserve_extent_count * layout_.get_extent_size()};
 }
 
 std::vector<VolumeInfo> Catalog::list_volumes() const {
@@ -444,11 +451,15 @@ Task<Status> Catalog::resize_volume(std::string name, uint64_t size) {
   co_return co_await change_volume(std::move(volume), count_added_extents(), deadline);
 }
 
-Task<Status> Catalog::delete_volume(std::string name) {
+Task<Status> Catalog::delete_volume(std::string name, bool deletes_snapshots) {
   const TimePoint deadline = context_.get_io_deadline();
   const auto check_deletion = [&](const Entry& entry) -> Status {
     if (entry.volume.attributes.contains(kProtectedAttribute))
       return make_error(ErrorCode::kFailedPrecondition, "volume {} is protected from deletion", quote_name(name));
+    if (const size_t count = describe_snapshots(entry).size(); count != 0 && !deletes_snapshots) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume {} has {} snapshots; delete them first, or add --with-snapshots", quote_name(name), count);
+    }
     if (entry.clone_count == 0) return {};
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume {} is the template of {} of the set's volumes, which `ecvol volume list` shows; flatten "
@@ -505,6 +516,12 @@ Task<> Catalog::commit_deletion(Entry entry) {
     if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return;
   }
   if (!co_await store_.erase_volume(volume_id)) co_return;
+  VolumeEntry& volume = entries_.at(volume_id).volume;
+  if (!volume.snapshots.entries.empty() || volume.snapshot_reserve_extent_count != 0) {
+    volume.snapshots = {};
+    volume.snapshot_reserve_extent_count = 0;
+    co_await update_undo_logs(entries_.at(volume_id));
+  }
   std::vector<uint32_t> extents;
   for (uint32_t extent = 0; extent < layout_.extent_count; ++extent) {
     if (store_.get_extent_owner(extent).volume_id == volume_id) extents.push_back(extent);
@@ -530,10 +547,10 @@ std::optional<VolumeLocation> Catalog::locate_address(uint64_t address) const {
   if (extent < layout_.get_first_volume_extent())
     return totals_.is_damaged ? std::optional(VolumeLocation{"", address * kBlockSize}) : std::nullopt;
   const ExtentOwner owner = store_.get_extent_owner(extent);
-  const auto entry = entries_.find(owner.volume_id);
-  if (entry == entries_.end()) return std::nullopt;
   const uint64_t offset =
       owner.volume_extent * layout_.get_extent_size() + address % layout_.get_extent_block_count() * kBlockSize;
+  const auto entry = entries_.find(owner.volume_id);
+  if (entry == entries_.end()) return locate_log_block(owner, offset);
   if (offset >= entry->second.state->get_size()) return std::nullopt;
   return VolumeLocation{entry->second.volume.name, offset};
 }

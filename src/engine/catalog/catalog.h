@@ -1,7 +1,8 @@
-// Creates, clones, resizes and deletes volumes, and allocates and frees their extents.
+// Creates, clones, resizes and deletes volumes and their snapshots, and allocates and frees their extents.
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <map>
@@ -25,6 +26,9 @@ struct CatalogTotals {
   std::atomic<uint64_t> volume_count = 0;
   std::atomic<uint64_t> template_count = 0;
   std::atomic<uint64_t> clone_count = 0;
+  std::atomic<uint64_t> snapshot_count = 0;
+  std::atomic<uint64_t> expired_snapshot_count = 0;
+  std::atomic<uint64_t> snapshot_bytes = 0;
   std::atomic<bool> is_damaged = false;
 };
 
@@ -60,17 +64,22 @@ class Catalog {
   Task<Status> rename_volume(std::string name, std::string new_name);
   Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);
   Task<Status> resize_volume(std::string name, uint64_t size);
-  Task<Status> delete_volume(std::string name);
+  Task<Status> delete_volume(std::string name, bool deletes_snapshots);
   Task<Status> freeze_volume(std::string name);
   Task<Status> clone_volume(std::string template_name, std::vector<std::string> names, VolumeAttributes attributes);
   Task<Result<uint64_t>> flatten_volume(std::string name);
+  Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds);
+  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names);
+  Result<std::shared_ptr<Volume>> open_snapshot(const std::string& volume_name, const std::string& name, uint64_t nonce,
+                                                std::shared_ptr<void> owner);
+  Task<Status> set_snapshot_reserve(std::string name, uint64_t size);
   Task<Status> resolve_bad_block(std::string name, uint64_t offset, bool is_stored);
   // Gives up the damaged parts of the catalog: their ranges read as zeros afterwards, and their extents are freed.
   Task<Status> restore_catalog();
   // Writes the fenced rows whole, each through its volume's lane. Returns those that have a volume, or nothing if that
   // has failed. The catalog repairs the other rows by itself.
   Task<std::optional<std::vector<uint64_t>>> rewrite_volume_rows(std::vector<RowUpdate> updates);
-  // An empty name is the catalog. Nothing is returned for an extent without a volume.
+  // An empty name is the catalog, and "VOLUME/SNAPSHOT" an undo log. Nothing is returned for an extent without an owner.
   std::optional<VolumeLocation> locate_address(uint64_t address) const;
 
   // Refuses further requests, and waits until every accepted one is destaged and every extent is freed.
@@ -79,12 +88,25 @@ class Catalog {
 
  private:
   struct Entry {
+    uint64_t count_log_extents() const;
+    bool has_unused_reserve() const { return count_log_extents() < volume.snapshot_reserve_extent_count; }
+
     VolumeEntry volume;  // As committed.
     uint64_t allocated_extent_count = 0;
     std::shared_ptr<VolumeState> state;
     std::shared_ptr<std::atomic<uint32_t>> open_count = std::make_shared<std::atomic<uint32_t>>(0);
     uint64_t open_serial = 0;  // Rises with each new handle.
     uint32_t clone_count = 0;  // As of the last update_totals().
+    // Has each undo log that the lane may use. Includes the allocations in progress.
+    std::map<uint32_t, std::vector<uint32_t>> extents_by_log;
+    uint64_t snapshot_reservation = 0;  // Its part of `reserved_extent_count_`.
+  };
+  // One volume of a snapshot's creation.
+  struct Cut {
+    uint32_t volume_id = 0;
+    uint32_t log_id = 0;
+    std::shared_ptr<VolumeState> state;
+    uint32_t first_extent = 0;
   };
   struct AttributeUpdate {
     std::string name;
@@ -138,6 +160,44 @@ class Catalog {
   Task<> update_templates();
   void count_clones();
 
+  // catalog_snapshots.cc.
+  std::vector<SnapshotInfo> describe_snapshots(const Entry& entry) const;
+  Result<std::vector<VolumeEntry>> copy_volume_entries(const std::vector<std::string>& names);
+  Task<Status> commit_snapshots_flag(TimePoint deadline);
+  // apply_change() for a change that can fail.
+  Task<Status> apply_checked_change(Task<Status> change, TimePoint deadline);
+  // Changes only `volumes`, and checks that the set has space for them.
+  Status add_pending_snapshots(std::vector<VolumeEntry>& volumes, const std::string& name, uint64_t unix_seconds) const;
+  Task<Status> run_creation(std::vector<VolumeEntry> volumes, TimePoint deadline);
+  // After an error, no volume is cut.
+  Task<Status> cut_volumes(std::vector<Cut>& cuts, TimePoint deadline);
+  // Makes all of the pending snapshots available, or none.
+  Task<Status> finish_creation(const std::vector<Cut>& cuts, Status cut_status);
+
+  // catalog_undo_logs.cc.
+  void update_snapshot_reservation(Entry& entry);
+  void list_undo_logs(Entry& entry);
+  void load_undo_logs(const absl::flat_hash_set<uint32_t>& volume_ids);
+  void recover_snapshots(Entry& entry, uint64_t epoch);
+  // Makes every stored snapshot count as expired from now on (N11).
+  Task<bool> commit_snapshot_epoch();
+  Task<> expire_all_snapshots();
+  // The volume that has the undo log, or null.
+  Entry* find_log_entry(uint32_t log_id);
+  // Tells the volume's lane which logs it has, and frees the others.
+  Task<> update_undo_logs(Entry& entry);
+  // An exclusive change of the volumes' snapshots or reserves. It follows wait_for_change() at once.
+  Task<Status> change_snapshot_lists(std::vector<VolumeEntry> volumes);
+  Task<bool> commit_snapshot_lists(std::vector<VolumeEntry> volumes);
+  // The unreserved extents that logs may take beyond their reserves.
+  uint64_t count_extents_for_logs() const;
+  Task<Result<uint32_t>> allocate_log_extent(uint32_t log_id, bool may_expire);
+  Task<> expire_snapshot(const Entry& requester);
+  void count_snapshots();
+  std::optional<VolumeLocation> locate_log_block(ExtentOwner owner, uint64_t offset) const;
+
+  // `extent` has just left the free ones.
+  Task<bool> commit_allocation(uint32_t extent, ExtentOwner owner);
   Task<Result<uint32_t>> allocate_extent(uint32_t volume_id, uint32_t volume_extent);
   Task<> release_extents(uint32_t volume_id, std::vector<uint32_t> extents);
   void load_volumes();
@@ -178,10 +238,12 @@ class Catalog {
   std::map<std::string, uint32_t> volume_ids_;
   absl::btree_set<std::string> deleted_names_;  // And identities, until the deletion is committed.
   std::map<uint32_t, Entry> entries_;
+  std::map<uint32_t, uint32_t> volume_ids_by_log_;
+  absl::btree_set<uint32_t> creating_volume_ids_;  // Each has a snapshot's creation in progress.
   absl::btree_set<uint32_t> free_extents_;
   absl::btree_set<uint32_t> unzeroed_extents_;  // No record names them. zero_extents() runs while there are any.
   std::vector<ExtentRun> system_extents_;
-  uint64_t reserved_extent_count_ = 0;  // By volumes and system extents.
+  uint64_t reserved_extent_count_ = 0;  // By volumes, their snapshots and system extents.
   uint64_t freeing_extent_count_ = 0;
   absl::btree_set<uint32_t> trimmed_extents_;                // The freeing extents whose space a volume still reserves.
   uint64_t blocked_extent_count_ = 0;                        // The freeing extents that wait for a member.
@@ -190,6 +252,7 @@ class Catalog {
   std::vector<std::shared_ptr<AttributeUpdate>> queued_updates_;
   bool is_changing_ = false;
   bool has_outdated_rows_ = false;
+  bool has_snapshots_flag_ = false;  // A checkpoint of this term has committed it.
   Notifier changed_;
 };
 

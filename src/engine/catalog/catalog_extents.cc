@@ -33,6 +33,9 @@ void Catalog::set_system_extents(std::vector<ExtentRun> runs) {
 
 Task<Status> Catalog::load_catalog(TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await store_.load_blocks(deadline));
+  // An outdated block may list a deleted snapshot, or lack an extent of a log.
+  if (context_.loss_consent.has_accepted_loss(LossKind::kCatalogBlock) && !co_await commit_snapshot_epoch())
+    co_return context_.make_wait_error("a checkpoint");
   store_.report_wrong_blocks();
   for (const ExtentRun run : system_extents_) reserved_extent_count_ += run.count;
   totals_.is_damaged = !store_.get_damage().empty();
@@ -70,6 +73,7 @@ void Catalog::load_volumes() {
     entry.state->load_mapping(owner.volume_extent, extent);
     ++entry.allocated_extent_count;
   }
+  load_undo_logs(added_ids);
   for (const auto& [id, entry] : entries_) {
     if (!added_ids.contains(id)) continue;
     entry.state->set_template(find_template_map(entry.volume));
@@ -86,7 +90,7 @@ void Catalog::load_unowned_extents() {
   std::vector<uint32_t> freeing_extents;
   for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
     const ExtentOwner owner = store_.get_extent_owner(extent);
-    if (is_system_extent(extent) || entries_.contains(owner.volume_id)) continue;
+    if (is_system_extent(extent) || entries_.contains(owner.volume_id) || volume_ids_by_log_.contains(owner.volume_id)) continue;
     if (owner.volume_id == ExtentOwner::kFree && !has_lost_record) {
       array_.set_extent_state(extent, ExtentState::kFree);
       free_extents_.insert(free_extents_.end(), extent);
@@ -115,14 +119,18 @@ Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t vol
   }
   if (free_extents_.empty()) co_return absl::ResourceExhaustedError("no extent is free");
   const uint32_t extent = free_extents_.extract(free_extents_.begin()).value();
-  array_.set_extent_state(extent, ExtentState::kAllocated);
   ++entries_.at(volume_id).allocated_extent_count;
-  Task<bool> store = store_.store_extent_owners({extent}, {volume_id, volume_extent});
-  // The checkpoint lets a recovery notice if the record is lost, and the free extent holds data (V1).
-  if (!co_await store || !(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok())
-    co_return context_.make_wait_error("the catalog");
-  context_.counters.allocated_extents.add();
+  if (!co_await commit_allocation(extent, {volume_id, volume_extent})) co_return context_.make_wait_error("the catalog");
   co_return extent;
+}
+
+Task<bool> Catalog::commit_allocation(uint32_t extent, ExtentOwner owner) {
+  array_.set_extent_state(extent, ExtentState::kAllocated);
+  Task<bool> store = store_.store_extent_owners({extent}, owner);
+  // The checkpoint lets a recovery notice if the record is lost, and the free extent holds data (V1).
+  if (!co_await store || !(co_await array_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return false;
+  context_.counters.allocated_extents.add();
+  co_return true;
 }
 
 Task<> Catalog::release_extents(uint32_t volume_id, std::vector<uint32_t> extents) {
@@ -207,7 +215,7 @@ Task<std::vector<uint32_t>> Catalog::drain_extents(const std::vector<uint32_t>& 
 Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<VolumeState> volume) {
   freeing_extent_count_ += extents.size();
   const auto reference = retired_volumes_.insert(retired_volumes_.end(), volume);
-  if (volume) co_await run_on(volume->get_executor(), volume->wait_for_earlier_reads());
+  if (volume) co_await run_on(volume->get_executor(), volume->wait_for_extent_users());
   size_t blocked_count = 0;
   while (!extents.empty()) {
     // A record that names an extent must not be replayed after the extent is zeroed.

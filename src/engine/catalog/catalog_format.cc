@@ -154,17 +154,26 @@ struct EntryExtension {
     archive.visit_required(1, self.attachments);
     archive.visit_required(2, self.reader_hosts);
     archive.visit_required(3, self.template_id);
+    archive.visit_required(4, self.snapshots);
+    archive.visit_required(5, self.snapshot_reserve_extent_count);
   }
 
   std::vector<StoredAttachment> attachments;  // Those that may write.
   std::vector<StoredReaderHost> reader_hosts;
   uint32_t template_id = 0;
+  SnapshotList snapshots;
+  uint32_t snapshot_reserve_extent_count = 0;
 };
 
 void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
-  if (entry.attachments.empty() && entry.template_id == 0) return;
+  if (entry.attachments.empty() && entry.template_id == 0 && entry.snapshots.entries.empty() &&
+      entry.snapshot_reserve_extent_count == 0) {
+    return;
+  }
   EntryExtension extension;
   extension.template_id = entry.template_id;
+  extension.snapshots = entry.snapshots;
+  extension.snapshot_reserve_extent_count = entry.snapshot_reserve_extent_count;
   for (const Attachment& attachment : entry.attachments) {
     if (!attachment.is_read_only) extension.attachments.push_back({attachment});
   }
@@ -182,7 +191,10 @@ bool decode_extensions(Decoder& decoder, VolumeTableBlock& entries) {
     decoder(extension);
     const auto entry = std::ranges::find(entries, volume_id, &VolumeEntry::id);
     if (entry == entries.end() || (extension.template_id != 0 && entry->is_template())) return false;
+    if (!extension.snapshots.is_valid()) return false;
     entry->template_id = extension.template_id;
+    entry->snapshots = std::move(extension.snapshots);
+    entry->snapshot_reserve_extent_count = extension.snapshot_reserve_extent_count;
     for (const Attachment& attachment : extension.attachments) {
       if (attachment.id.empty() || (!attachment.is_active() && attachment.state != AttachmentState::kRevoked))
         return false;

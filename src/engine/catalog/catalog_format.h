@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "engine/catalog/snapshot_list.h"
 #include "engine/format/layout.h"
 #include "engine/volume/name_holders.h"
 #include "engine/volume/stored_trim.h"
@@ -41,11 +42,13 @@ struct VolumeEntry {
   uint32_t nonce = 0;
   AttachmentList attachments{};
   uint32_t template_id = 0;  // Positive for a clone.
+  SnapshotList snapshots{};
+  uint32_t snapshot_reserve_extent_count = 0;
 
   bool is_template() const { return attributes.contains(kTemplateAttribute); }
 };
 
-// An extent whose volume does not exist is being freed (V2).
+// The owner is a volume or an undo log. An extent whose owner does not exist is being freed (V2).
 struct ExtentOwner {
   static constexpr uint32_t kFree = 0;
   static constexpr uint32_t kUnknown =

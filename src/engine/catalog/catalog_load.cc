@@ -308,6 +308,7 @@ Task<bool> CatalogStore::restore_catalog() {
   for (const VolumeEntry& entry : list_volumes()) {
     names.insert(entry.name);
     template_ids.insert(entry.template_id);
+    for (const SnapshotEntry& snapshot : entry.snapshots.entries) extent_counts.erase(snapshot.id);
   }
   for (const auto [volume_id, extent_count] : extent_counts) {
     VolumeEntry entry{.id = volume_id,

@@ -147,7 +147,8 @@ Task<std::optional<std::vector<uint64_t>>> Catalog::rewrite_volume_rows(std::vec
   for (RowUpdate& update : updates) {
     const uint64_t extent = update.row / layout_.get_extent_row_count();
     if (extent < layout_.get_first_volume_extent()) continue;
-    const auto entry = entries_.find(store_.get_extent_owner(extent).volume_id);
+    const uint32_t owner_id = store_.get_extent_owner(extent).volume_id;
+    const auto entry = entries_.find(volume_ids_by_log_.contains(owner_id) ? volume_ids_by_log_.at(owner_id) : owner_id);
     if (entry == entries_.end()) continue;
     const auto lane = std::ranges::find(volume_lanes_, &entry->second.state->get_lane(), &VolumeLane::lane);
     rows.push_back(update.row);
@@ -171,7 +172,8 @@ Task<Status> Catalog::restore_catalog() {
 }
 
 Task<> Catalog::commit_restoration() {
-  if (!co_await store_.restore_catalog()) co_return;
+  if (!co_await commit_snapshot_epoch() || !co_await store_.restore_catalog()) co_return;
+  co_await expire_all_snapshots();
   load_volumes();
   co_await update_templates();
   load_unowned_extents();

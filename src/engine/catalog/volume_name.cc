@@ -13,7 +13,7 @@ std::string quote_name(const std::string& name) {
   return "'" + absl::CHexEscape(name.substr(0, 2 * kMaxVolumeNameLength)) + "'";
 }
 
-Status check_name(const std::string& name) {
+Status check_name(const std::string& name, std::string_view kind) {
   const auto is_allowed = [](char letter) {
     return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
   };
@@ -21,7 +21,7 @@ Status check_name(const std::string& name) {
       name != "..") {
     return {};
   }
-  return make_error(ErrorCode::kInvalidArgument, "volume name {} is not 1 to {} letters, digits, '.', '_' and '-'",
+  return make_error(ErrorCode::kInvalidArgument, "{} name {} is not 1 to {} letters, digits, '.', '_' and '-'", kind,
                     quote_name(name), kMaxVolumeNameLength);
 }
 

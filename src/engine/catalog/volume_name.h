@@ -9,6 +9,6 @@ namespace ecvol {
 
 // Escapes and shortens `name`, which may be any input.
 std::string quote_name(const std::string& name);
-Status check_name(const std::string& name);
+Status check_name(const std::string& name, std::string_view kind = "volume");
 
 }  // namespace ecvol

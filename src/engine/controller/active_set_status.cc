@@ -129,6 +129,9 @@ SetStatus ActiveSet::get_status() const {
     status.volume_count = catalog_->get_totals().volume_count;
     status.template_count = catalog_->get_totals().template_count;
     status.clone_count = catalog_->get_totals().clone_count;
+    status.snapshot_count = catalog_->get_totals().snapshot_count;
+    status.expired_snapshot_count = catalog_->get_totals().expired_snapshot_count;
+    status.snapshot_bytes = catalog_->get_totals().snapshot_bytes;
   } else {
     // A member that is still connecting may be only slow.
     uint32_t lost_count = 0;

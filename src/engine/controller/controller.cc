@@ -401,7 +401,7 @@ Task<Result<DiscardProgress>> discard_volume_rows(ActivePointer active, std::str
   const Walker::RowPredicate is_in_volume = [&](uint64_t row) {
     const std::optional<VolumeLocation> location =
         active->get_catalog().locate_address(active->get_context().layout.get_address({row, 0}));
-    return location && location->name == volume->name;
+    return location && (location->name == volume->name || location->name.starts_with(volume->name + "/"));
   };
   co_return co_await active->get_walker().discard_bad_blocks(first_row, is_in_volume, distrusted_choice, rewrite_rows);
 }
@@ -498,9 +498,9 @@ Task<Status> Controller::restore_catalog() {
   });
 }
 
-Task<Status> Controller::delete_volume(std::string name) {
-  return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
-    return active->get_catalog().delete_volume(name);
+Task<Status> Controller::delete_volume(std::string name, bool deletes_snapshots) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().delete_volume(name, deletes_snapshots);
   });
 }
 
@@ -520,6 +520,30 @@ Task<Status> Controller::clone_volume(std::string template_name, std::vector<std
 Task<Result<uint64_t>> Controller::flatten_volume(std::string name) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
     return active->get_catalog().flatten_volume(name);
+  });
+}
+
+Task<Status> Controller::create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().create_snapshots(name, volume_names, unix_seconds);
+  });
+}
+
+Task<Status> Controller::delete_snapshots(std::string name, std::vector<std::string> volume_names) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().delete_snapshots(name, volume_names);
+  });
+}
+
+Task<Result<std::shared_ptr<Volume>>> Controller::open_snapshot(std::string volume_name, std::string name, uint64_t nonce) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return make_ready_task(active->get_catalog().open_snapshot(volume_name, name, nonce, active));
+  });
+}
+
+Task<Status> Controller::set_snapshot_reserve(std::string volume_name, uint64_t size) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().set_snapshot_reserve(volume_name, size);
   });
 }
 

@@ -60,6 +60,7 @@ struct EngineOptions {
   uint64_t max_journal_bytes = 2560 * kMiB;   // Untrimmed journal payload, which bounds the cache and recovery memory.
   uint64_t rebuild_window_size = 512 * kKiB;  // The most bytes of one member in a window.
   uint64_t checksum_cache_size = kGiB;        // The daemon derives its default from the memory limit.
+  uint64_t max_snapshot_index_bytes = 4 * kGiB;  // For the keys of the snapshots that are being read.
   // Without it, the checksum cache takes only blocks that are needed repeatedly.
   PoolReserve* checksum_cache_reserve = nullptr;
   // For a set without a table or without replica extents. Tests remove it to make sets like those of format version 1.

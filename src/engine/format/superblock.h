@@ -23,7 +23,9 @@ inline constexpr uint32_t kIncompatibleFeatureMask = 0xffff;
 inline constexpr std::array<std::string_view, 3> kFeatureNames = {"clones", "snapshots", "moves"};
 // Set before the first volume is frozen. The set may have templates, clones and zero markers.
 inline constexpr uint32_t kClonesFeatureFlag = 1;
-inline constexpr uint32_t kSupportedFeatureMask = kClonesFeatureFlag;
+// Set before the first snapshot or snapshot reserve. The set may have undo logs.
+inline constexpr uint32_t kSnapshotsFeatureFlag = 2;
+inline constexpr uint32_t kSupportedFeatureMask = kClonesFeatureFlag | kSnapshotsFeatureFlag;
 inline constexpr size_t kMaxAddressLength = 255;
 inline constexpr size_t kMaxSpareCount = 8;
 inline constexpr size_t kMaxPreviousDiskCount = 8;
@@ -148,12 +150,15 @@ struct JournalRegionState {
       false;  // Selects the function from a volume to its lane. Only a start with empty journals sets it.
   // The operator has given up a record of the catalog, so an extent that it calls free may hold data (V2).
   bool has_lost_catalog_record = false;
+  // The last term that has accepted a loss which may include keys of undo logs. Earlier snapshots have expired (N11).
+  uint64_t snapshot_epoch = 0;
 
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.has_segment_table);
     archive.visit_required(2, self.erased_disks);
     archive.visit_required(3, self.rotates_lanes);
     archive.visit_required(4, self.has_lost_catalog_record);
+    archive.visit_ignorable(5, self.snapshot_epoch);
   }
 };
 

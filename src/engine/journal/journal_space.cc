@@ -245,6 +245,11 @@ void JournalSpace::request_erasure() {
   changed.notify_all();
 }
 
+void JournalSpace::start_snapshot_epoch() {
+  const std::lock_guard lock(states_mutex_);
+  region_state_.snapshot_epoch = context_.term;
+}
+
 void JournalSpace::set_catalog_record_lost(bool is_lost) {
   const std::lock_guard lock(states_mutex_);
   region_state_.has_lost_catalog_record = is_lost;

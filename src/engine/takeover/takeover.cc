@@ -606,6 +606,8 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   record_locations(checkpoint, loaded->assembly, disks, has_moved, result.term);
   ECVOL_CO_RETURN_IF_ERROR(co_await result.reservations->write_promises(loaded->assembly, result.term));
   const auto promised_disk = std::ranges::find(disks, result.term, &ReservedDisks::Disk::promised_term);
+  // The writes that this undoes may include keys of undo logs (N11).
+  if (loaded->has_discarded_successor) checkpoint.journal_region.snapshot_epoch = result.term;
   // Other controllers may know the discarded checkpoints, and must not take this term for another copy of the set.
   const CheckpointId parent_id{checkpoint.id.term,
                                loaded->has_discarded_successor ? UINT64_MAX : checkpoint.id.sequence};

@@ -29,7 +29,9 @@ Task<> VolumeState::release_extents(std::vector<uint64_t> volume_extents) {
     zeroed_extents_.erase_extent(volume_extent);
   }
   ++map_change_count_;
-  co_await services_.release_extents(id_, std::move(extents));
+  // The release must not survive a crash without the keys of the zero writes (N7).
+  if (undo_logs_.empty() || (co_await services_.checkpointer.commit_checkpoint(kNoDeadline)).ok())
+    co_await services_.release_extents(id_, std::move(extents));
   for (const uint64_t volume_extent : volume_extents) extent_map_.unmap_extent(volume_extent);
   --map_change_count_;
   changed_.notify_all();

@@ -1,0 +1,283 @@
+// Creates, opens, lists and deletes snapshots. catalog_undo_logs.cc manages their space.
+#include <algorithm>
+#include <set>
+
+#include "base/archive.h"
+#include "base/units.h"
+#include "engine/catalog/catalog.h"
+#include "engine/catalog/volume_name.h"
+
+namespace ecvol {
+namespace {
+
+class SnapshotHandle final : public Volume {
+ public:
+  SnapshotHandle(std::shared_ptr<void> owner, Scope& scope, std::string identity, std::shared_ptr<VolumeState> state,
+                 SnapshotId snapshot)
+      : owner_(std::move(owner)),
+        scope_(scope),
+        identity_(std::move(identity)),
+        state_(std::move(state)),
+        snapshot_(snapshot) {}
+
+  const std::string& get_identity() const override { return identity_; }
+  uint64_t get_size() const override { return snapshot_.size; }
+  Executor& get_executor() const override { return state_->get_executor(); }
+  Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration) override {
+    return run_request(state_->read_snapshot(snapshot_, offset, buffer, queue_duration));
+  }
+  Task<Status> write_bytes(uint64_t, Bytes, Duration) override { return refuse_write(); }
+  Task<Status> write_zeroes(uint64_t, uint64_t, Duration) override { return refuse_write(); }
+  Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
+    return run_request(state_->get_snapshot_allocation(snapshot_, offset, length));
+  }
+
+ private:
+  static Task<Status> refuse_write() { co_return absl::PermissionDeniedError("a snapshot is read-only"); }
+  template <typename T>
+  Task<T> run_request(Task<T> request) {
+    const auto scope_entry = scope_.get_tasks().enter();
+    if (scope_.is_stopped()) co_return absl::AbortedError("the controller is no longer active");
+    co_return co_await run_on(get_executor(), std::move(request));
+  }
+
+  const std::shared_ptr<void> owner_;
+  Scope& scope_;
+  const std::string identity_;
+  const std::shared_ptr<VolumeState> state_;
+  const SnapshotId snapshot_;
+};
+
+Status make_missing_snapshot_error(const VolumeEntry& volume, const std::string& name) {
+  return make_error(ErrorCode::kNotFound, "volume {} has no snapshot {}", quote_name(volume.name), quote_name(name));
+}
+
+Task<> store_result(Task<Status> task, std::shared_ptr<Status> result) {
+  *result = co_await task;
+}
+
+// Calls `function` for all `cuts` at once, each on the executor of its volume.
+template <typename Cuts, typename Function>
+Task<> call_for_volumes(const Cuts& cuts, Function function) {
+  TaskGroup calls;
+  for (const auto& cut : cuts) calls.spawn(call_on(cut.state->get_executor(), [&] { function(cut); }));
+  co_await calls.join();
+}
+
+}  // namespace
+
+std::vector<SnapshotInfo> Catalog::describe_snapshots(const Entry& entry) const {
+  std::vector<SnapshotInfo> snapshots;
+  for (const SnapshotEntry& snapshot : entry.volume.snapshots.entries) {
+    if (snapshot.is_listed()) {
+      snapshots.push_back({.name = snapshot.name,
+                           .nonce = snapshot.get_nonce(),
+                           .group_id = snapshot.group_id,
+                           .created_unix_seconds = snapshot.unix_seconds,
+                           .size_bytes = snapshot.block_count * kBlockSize,
+                           .is_expired = snapshot.state == SnapshotState::kExpired});
+    }
+    const auto log = entry.extents_by_log.find(snapshot.id);
+    if (log != entry.extents_by_log.end() && !snapshots.empty() && !snapshots.back().is_expired)
+      snapshots.back().log_bytes += log->second.size() * layout_.get_extent_size();
+  }
+  return snapshots;
+}
+
+Result<std::shared_ptr<Volume>> Catalog::open_snapshot(const std::string& volume_name, const std::string& name,
+                                                       uint64_t nonce, std::shared_ptr<void> owner) {
+  const Result<Entry*> entry = find_entry(volume_name);
+  if (!entry.ok()) return entry.status();
+  const VolumeEntry& volume = (*entry)->volume;
+  const SnapshotEntry* const snapshot = volume.snapshots.find_snapshot(name);
+  if (snapshot == nullptr || (nonce != 0 && nonce != snapshot->get_nonce()))
+    return make_missing_snapshot_error(volume, name);
+  if (snapshot->state == SnapshotState::kExpired)
+    return make_error(ErrorCode::kNotFound, "snapshot {} has expired", quote_name(volume.name + "/" + name));
+  return std::make_shared<SnapshotHandle>(std::move(owner), context_.scope,
+                                          fmt::format("{}/{}@{}", get_identity(volume), name, snapshot->get_nonce()),
+                                          (*entry)->state, SnapshotId{snapshot->id, snapshot->block_count * kBlockSize});
+}
+
+Result<std::vector<VolumeEntry>> Catalog::copy_volume_entries(const std::vector<std::string>& names) {
+  if (names.empty()) return absl::InvalidArgumentError("no volume is given");
+  std::vector<VolumeEntry> volumes;
+  std::set<uint32_t> ids;
+  for (const std::string& name : names) {
+    const Result<Entry*> entry = find_entry(name);
+    if (!entry.ok()) return entry.status();
+    if (!ids.insert((*entry)->volume.id).second)
+      return make_error(ErrorCode::kInvalidArgument, "volume {} is given twice", quote_name(name));
+    volumes.push_back((*entry)->volume);
+  }
+  return volumes;
+}
+
+Task<Status> Catalog::commit_snapshots_flag(TimePoint deadline) {
+  array_.checkpointer.add_feature_flag(kSnapshotsFeatureFlag);
+  ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(deadline));
+  has_snapshots_flag_ = true;
+  co_return Status{};
+}
+
+Task<Status> Catalog::apply_checked_change(Task<Status> change, TimePoint deadline) {
+  const auto result = std::make_shared<Status>();
+  ECVOL_CO_RETURN_IF_ERROR(co_await apply_change(store_result(std::move(change), result), deadline));
+  co_return *result;
+}
+
+Task<Status> Catalog::delete_snapshots(std::string name, std::vector<std::string> volume_names) {
+  const TimePoint deadline = context_.get_io_deadline();
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
+  Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(volume_names);
+  if (!volumes.ok()) co_return volumes.status();
+  for (VolumeEntry& volume : *volumes) {
+    const SnapshotEntry* const snapshot = volume.snapshots.find_snapshot(name);
+    if (snapshot == nullptr) co_return make_missing_snapshot_error(volume, name);
+    volume.snapshots.delete_snapshot(snapshot->id);
+  }
+  co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
+}
+
+Task<Status> Catalog::create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds) {
+  ECVOL_CO_RETURN_IF_ERROR(check_name(name, "snapshot"));
+  const TimePoint deadline = context_.get_io_deadline();
+  const auto is_creating = [this](const VolumeEntry& volume) { return creating_volume_ids_.contains(volume.id); };
+  while (true) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
+    Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(volume_names);
+    if (!volumes.ok()) co_return volumes.status();
+    if (std::ranges::any_of(*volumes, is_creating)) {
+      const auto has_changed = [&, ticket = changed_.get_ticket()] { return changed_.get_ticket() != ticket; };
+      if (get_time() >= deadline || !co_await array_.sessions.wait_for_command(changed_, has_changed, deadline))
+        co_return context_.make_wait_error("an earlier snapshot of a volume");
+      continue;
+    }
+    ECVOL_CO_RETURN_IF_ERROR(add_pending_snapshots(*volumes, name, unix_seconds));
+    if (has_snapshots_flag_) co_return co_await apply_checked_change(run_creation(*std::move(volumes), deadline), deadline);
+    ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
+  }
+}
+
+Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const std::string& name,
+                                      uint64_t unix_seconds) const {
+  SnapshotEntry snapshot{.id = store_.get_last_volume_id(), .name = name, .unix_seconds = unix_seconds};
+  if (volumes.size() >= ExtentOwner::kUnknown - snapshot.id)
+    return absl::ResourceExhaustedError("the set has used up its ids for volumes and snapshots");
+  snapshot.group_id = volumes.size() > 1 ? snapshot.id + 1 : 0;
+  uint64_t extent_count = 0;
+  size_t table_size = 0;
+  for (const auto& [id, entry] : entries_) table_size += encode_value(entry.volume.snapshots).size();
+  for (VolumeEntry& volume : volumes) {
+    SnapshotList& list = volume.snapshots;
+    if (list.find_snapshot(name) != nullptr)
+      return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists", quote_name(volume.name + "/" + name));
+    ++snapshot.id;
+    snapshot.block_count = volume.size / kBlockSize;
+    Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&snapshot.random_value), sizeof(uint32_t)});
+    const size_t old_size = encode_value(list).size();
+    list.epoch = journal_space_.get_region_state().snapshot_epoch;
+    list.entries.push_back(snapshot);
+    const size_t size = encode_value(list).size();
+    if (size > kMaxSnapshotListSize ||
+        std::ranges::count_if(list.entries, &SnapshotEntry::is_listed) >= int64_t{kMaxSnapshotCount}) {
+      return make_error(ErrorCode::kResourceExhausted,
+                        "volume {} has reached the limit of {} snapshots, or of {} bytes for their entries; delete its "
+                        "oldest snapshot",
+                        quote_name(volume.name), kMaxSnapshotCount, kMaxSnapshotListSize);
+    }
+    table_size += size - old_size;
+    if (!entries_.at(volume.id).has_unused_reserve()) ++extent_count;
+  }
+  if (extent_count > count_extents_for_logs()) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "no space for snapshot {}: it needs {} at first, and {} are free; delete snapshots or volumes",
+                      quote_name(name), format_size(extent_count * layout_.get_extent_size()),
+                      format_size(count_extents_for_logs() * layout_.get_extent_size()));
+  }
+  // The other half is for the attachments, without which no guest starts.
+  if (table_size > (layout_.get_extent_map_block() - 1) * kCatalogBodySize / 2 || !store_.can_store_volumes(volumes)) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the volume table cannot take snapshot {} of {} volumes in one change; delete older snapshots, "
+                      "or name fewer volumes",
+                      quote_name(name), volumes.size());
+  }
+  return {};
+}
+
+// The catalog lists a log before it gets a key, because the older snapshots need that key even if this one fails (N5).
+Task<Status> Catalog::run_creation(std::vector<VolumeEntry> volumes, TimePoint deadline) {
+  std::vector<Cut> cuts;
+  for (const VolumeEntry& volume : volumes) {
+    cuts.push_back({volume.id, volume.snapshots.entries.back().id, entries_.at(volume.id).state});
+    creating_volume_ids_.insert(volume.id);
+  }
+  const absl::Cleanup creation_end = [&] {
+    for (const Cut& cut : cuts) creating_volume_ids_.erase(cut.volume_id);
+  };
+  ECVOL_CO_RETURN_IF_ERROR(co_await change_snapshot_lists(std::move(volumes)));
+  const Status status = co_await cut_volumes(cuts, deadline);
+  if (status.ok()) {
+    TaskGroup waits;
+    for (const Cut& cut : cuts) waits.spawn(run_on(cut.state->get_executor(), cut.state->wait_for_writes_before_cut()));
+    co_await waits.join();
+    // The snapshot must not survive a crash without these writes (J13).
+    ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(kNoDeadline));
+  }
+  co_return co_await finish_creation(cuts, status);
+}
+
+// No volume takes a write from its cut until all are cut, so the group has a prefix of any dependent writes (N12).
+Task<Status> Catalog::cut_volumes(std::vector<Cut>& cuts, TimePoint deadline) {
+  std::vector<Task<Result<uint32_t>>> allocations;
+  for (const Cut& cut : cuts) allocations.push_back(allocate_log_extent(cut.log_id, /*may_expire=*/false));
+  const std::vector<Result<uint32_t>> extents = co_await run_all(std::move(allocations));
+  for (size_t index = 0; index < cuts.size(); ++index) {
+    if (!extents[index].ok()) co_return extents[index].status();
+    cuts[index].first_extent = *extents[index];
+  }
+  // The caller has got an error, and the volumes may have changed since.
+  if (get_time() >= array_.sessions.postpone_deadline(deadline)) co_return context_.make_wait_error("the catalog");
+  const TimePoint trim_deadline = get_time() + context_.timeouts.commit_allowance;
+  std::vector<Task<Status>> preparations;
+  for (const Cut& cut : cuts)
+    preparations.push_back(run_on(cut.state->get_executor(), cut.state->prepare_cut(trim_deadline)));
+  const Status status = co_await run_all_checked(std::move(preparations));
+  if (status.ok())
+    co_await call_for_volumes(cuts, [](const Cut& cut) { cut.state->cut_volume(cut.log_id, cut.first_extent); });
+  co_await call_for_volumes(cuts, [](const Cut& cut) { cut.state->end_cut(); });
+  co_return status;
+}
+
+Task<Status> Catalog::finish_creation(const std::vector<Cut>& cuts, Status cut_status) {
+  if (!co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }) || services_.is_closed)
+    co_return absl::AbortedError("the controller is stopping");
+  Status status = cut_status;
+  std::vector<VolumeEntry> volumes;
+  for (const Cut& cut : cuts) {
+    const auto entry = entries_.find(cut.volume_id);
+    if (entry == entries_.end() || !find_entry(get_identity(entry->second.volume)).ok())
+      status.Update(absl::NotFoundError("a volume was deleted during the creation of its snapshot"));
+    if (entry != entries_.end() && entry->second.volume.snapshots.is_pending(cut.log_id)) {
+      volumes.push_back(entry->second.volume);
+    } else {
+      status.Update(absl::ResourceExhaustedError("the set became full during the creation of the snapshot"));
+    }
+  }
+  if (status.ok() && !store_.can_store_volumes(volumes))
+    status = absl::ResourceExhaustedError("the volume table cannot take the snapshots in one change");
+  for (VolumeEntry& volume : volumes) {
+    SnapshotList& list = volume.snapshots;
+    if (status.ok()) {
+      list.entries.back().state = SnapshotState::kAvailable;
+    } else if (cut_status.ok()) {
+      list.delete_snapshot(list.entries.back().id);
+    } else {
+      list.erase_pending_entry();
+    }
+  }
+  if (!volumes.empty()) ECVOL_CO_RETURN_IF_ERROR(co_await change_snapshot_lists(std::move(volumes)));
+  co_return status;
+}
+
+}  // namespace ecvol

@@ -1,0 +1,247 @@
+#include "engine/volume/undo_log.h"
+
+#include <algorithm>
+
+namespace ecvol {
+namespace {
+
+// With its key block, such a request fits one record.
+constexpr size_t kMaxRequestCopyCount = 60;
+constexpr uint64_t kScanKeyBlockCount = 8;
+// A backup opens several connections, one after another.
+constexpr Duration kIndexIdleTimeout = 10s;
+
+}  // namespace
+
+UndoLog::UndoLog(UndoLogServices services, uint32_t id, std::vector<uint32_t> extents)
+    : services_(std::move(services)), context_(services_.context), id_(id), extents_(std::move(extents)) {}
+
+void UndoLog::start_loading() {
+  is_loaded_ = false;
+  context_.scope.get_tasks().spawn_on(services_.lane.get_executor(), load_keys(shared_from_this()));
+}
+
+Task<Status> UndoLog::wait_until_loaded(TimePoint deadline) {
+  const auto is_finished = [this] { return is_loaded_ || is_dropped_ || context_.scope.is_stopped(); };
+  const auto is_blocked = [this] { return services_.sessions.has_excess_loss(); };
+  if (co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked) &&
+      !context_.scope.is_stopped()) {
+    co_return Status{};
+  }
+  co_return context_.make_wait_error("the keys of a snapshot");
+}
+
+void UndoLog::seal_log(bool is_stored) {
+  is_sealed_ = true;
+  saved_blocks_ = {};
+  if (is_stored) committed_end_ = {static_cast<uint32_t>(extents_.size())};
+  changed_.notify_all();
+}
+
+void UndoLog::drop_log() {
+  is_dropped_ = true;
+  seal_log();
+}
+
+Task<> UndoLog::wait_until_unpinned() {
+  co_await changed_.wait_until([this] { return pin_count_ == 0; });
+}
+
+Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64_t> key_count, KeyConsumer consumer,
+                                      TimePoint deadline, KeyBlock* last_block) {
+  const Layout& layout = context_.layout;
+  const auto make_damage_error = [&] {
+    return make_error(ErrorCode::kDataLoss, "key block {} of extent {} of the snapshot's undo log {} is unreadable",
+                      cursor.get_key_block_index(), cursor.extent_index, id_);
+  };
+  if (is_dropped_) co_return absl::NotFoundError("the snapshot is deleted or has expired");
+  const uint32_t extent = extents_.at(cursor.extent_index);
+  if (extent == kMissingLogExtent) co_return make_damage_error();
+  // The slots end where the key blocks end, at the latest.
+  const auto count_possible_blocks = [&] { return layout.get_extent_block_count() - cursor.slot_count; };
+  const uint64_t first_index = cursor.get_key_block_index();
+  const uint64_t end_index = key_count ? divide_rounding_up(*key_count, kUndoKeysPerBlock) : count_possible_blocks();
+  std::vector<uint64_t> addresses;
+  for (uint64_t index = first_index; index < std::min(end_index, first_index + kScanKeyBlockCount); ++index)
+    addresses.push_back(get_key_block_address(layout, extent, index));
+  std::vector<Block> blocks(addresses.size());
+  const auto store_block = [&](size_t index, const Block& block) { blocks[index] = block; };
+  const auto pin = pin_extents();
+  // An error matters only if the block is a key block.
+  const Status status = co_await services_.lane.read_blocks(addresses, store_block, deadline);
+  for (const Block& block : blocks) {
+    if (!block) co_return absl::IsDataLoss(status) ? make_damage_error() : status;
+    const std::optional<KeyBlock> keys = KeyBlock::decode_block(get_key_block_id(cursor), block);
+    const size_t first_key = cursor.key_count % kUndoKeysPerBlock;
+    if (!keys || keys->get_key_count() < first_key) co_return make_damage_error();
+    for (size_t index = first_key; index < keys->get_key_count() && cursor.key_count != key_count; ++index) {
+      const UndoKey key = keys->get_key(index);
+      const UndoPosition next = cursor.add_key(key.kind);
+      if (next.count_used_blocks() > layout.get_extent_block_count()) co_return make_damage_error();
+      consumer(key.block, {key.kind, key.kind == UndoKind::kCopy ? get_slot_address(layout, extent, cursor.slot_count) : 0});
+      cursor = next;
+    }
+    if (last_block != nullptr) *last_block = keys->is_full() ? KeyBlock() : *keys;
+    if (cursor.key_count == key_count) co_return false;
+    if (keys->is_full() && cursor.get_key_block_index() < count_possible_blocks()) continue;
+    if (key_count) co_return make_damage_error();
+    co_return true;
+  }
+  co_return blocks.empty();
+}
+
+Task<Status> UndoLog::load_extent(UndoPosition& cursor, KeyBlock* last_block) {
+  const auto insert_block = [this](uint64_t block, UndoEntry) {
+    if (!is_sealed_) saved_blocks_.insert_block(block);
+  };
+  while (true) {
+    const Result<bool> is_finished =
+        co_await scan_keys(cursor, std::nullopt, insert_block, context_.get_io_deadline(), last_block);
+    if (is_finished.value_or(false)) co_return Status{};
+    const bool is_outage = absl::IsUnavailable(is_finished.status()) && services_.sessions.has_excess_loss();
+    if (!is_finished.ok() && !is_outage) co_return is_finished.status();
+    if (!co_await context_.scope.sleep_for(is_outage ? context_.timeouts.expiry_check_interval : Duration()))
+      co_return context_.make_wait_error("the keys of a snapshot");
+  }
+}
+
+// Writes wait only for the last extent with a key. If that is unreadable, the log continues in the next one (N8).
+Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
+  auto extent_index = static_cast<uint32_t>(extents_.size());
+  while (extent_index > 0 && head_ == UndoPosition()) {
+    UndoPosition cursor{--extent_index};
+    if (!(co_await load_extent(cursor, &head_block_)).ok()) {
+      head_ = {extent_index + 1};
+      head_block_ = {};
+    } else if (cursor.key_count != 0) {
+      head_ = cursor;
+    }
+  }
+  committed_end_ = head_;
+  is_loaded_ = true;
+  changed_.notify_all();
+  while (extent_index > 0 && !is_sealed_ && !context_.scope.is_stopped()) {
+    UndoPosition cursor{--extent_index};
+    (co_await load_extent(cursor, nullptr)).IgnoreError();
+  }
+}
+
+size_t UndoLog::append_blocks(std::span<OldBlock> blocks) {
+  ECVOL_CHECK(is_loaded_ && !is_sealed_, id_);
+  const Layout& layout = context_.layout;
+  const size_t max_copy_count = std::min<size_t>(kMaxRequestCopyCount, layout.max_request_block_count);
+  std::vector<BlockWrite> copies;
+  size_t unqueued_count = 0;
+  const auto flush_keys = [&] {
+    if (std::exchange(unqueued_count, 0) != 0) enqueue_keys(std::exchange(copies, {}));
+  };
+  size_t count = 0;
+  for (; count < blocks.size(); ++count) {
+    OldBlock& block = blocks[count];
+    if (saved_blocks_.contains(block.key.block)) continue;
+    if (head_.add_key(block.key.kind).count_used_blocks() > layout.get_extent_block_count()) {
+      flush_keys();
+      head_ = {head_.extent_index + 1};
+      head_block_ = {};
+    }
+    if (head_.extent_index == extents_.size()) break;
+    if (block.key.kind == UndoKind::kCopy)
+      copies.push_back({get_slot_address(layout, extents_[head_.extent_index], head_.slot_count), std::move(block.content)});
+    head_block_.append_key(block.key);
+    head_ = head_.add_key(block.key.kind);
+    saved_blocks_.insert_block(block.key.block);
+    ++unqueued_count;
+    if (head_block_.is_full() || copies.size() == max_copy_count) flush_keys();
+  }
+  flush_keys();
+  if (head_.extent_index + 1 == extents_.size() && 2 * head_.count_used_blocks() > layout.get_extent_block_count() &&
+      !is_allocating_ && std::exchange(prefetch_extent_count_, extents_.size()) != extents_.size()) {
+    context_.scope.get_tasks().spawn(allocate_extent(shared_from_this(), /*may_expire=*/false));
+  }
+  return count;
+}
+
+// A key commits in one request with its copy (N2).
+void UndoLog::enqueue_keys(std::vector<BlockWrite> copies) {
+  const KeyBlockId id = get_key_block_id({head_.extent_index, head_.key_count - 1});
+  const auto request = std::make_shared<WriteRequest>();
+  request->writes = std::move(copies);
+  request->writes.push_back({get_key_block_address(context_.layout, extents_[id.extent_index], id.key_block_index),
+                             head_block_.encode_block(id)});
+  if (head_block_.is_full()) head_block_ = {};
+  has_uncommitted_keys();
+  queued_requests_.push_back({request, head_});
+  services_.enqueue_request(request);
+}
+
+bool UndoLog::has_uncommitted_keys() {
+  while (!queued_requests_.empty() && queued_requests_.front().request->state == WriteRequest::State::kCommitted) {
+    committed_end_ = queued_requests_.front().end;
+    queued_requests_.pop_front();
+  }
+  return !queued_requests_.empty();
+}
+
+Task<> UndoLog::allocate_extent([[maybe_unused]] std::shared_ptr<UndoLog> self, bool may_expire) {
+  is_allocating_ = true;
+  const Result<uint32_t> extent = co_await services_.allocate_extent(may_expire);
+  if (extent.ok()) extents_.push_back(*extent);
+  has_allocation_failed_ = may_expire && !extent.ok();
+  is_allocating_ = false;
+  changed_.notify_all();
+}
+
+Task<Status> UndoLog::wait_for_extent(TimePoint deadline, std::function<bool()> is_blocked) {
+  Sessions& sessions = services_.sessions;
+  if (!is_allocating_) context_.scope.get_tasks().spawn(allocate_extent(shared_from_this(), /*may_expire=*/true));
+  const auto is_finished = [this] { return !is_allocating_ || is_sealed_; };
+  bool can_continue = co_await sessions.wait_for_request(changed_, is_finished, deadline, is_blocked);
+  // An allocation within the reserve fails while every released extent waits for an undetermined row (W4).
+  if (can_continue && has_allocation_failed_ && !is_sealed_) {
+    can_continue = !sessions.try_expire_request(deadline, get_time(), /*is_blocked=*/true) &&
+                   co_await context_.scope.sleep_for(context_.timeouts.expiry_check_interval);
+  }
+  co_return can_continue ? Status() : context_.make_wait_error("the allocation of an extent");
+}
+
+Task<Status> UndoLog::update_index(TimePoint deadline) {
+  if (!is_loaded_) ECVOL_CO_RETURN_IF_ERROR(co_await wait_until_loaded(deadline));
+  if (!is_loaded_) co_return absl::NotFoundError("the snapshot is deleted or has expired");
+  has_uncommitted_keys();
+  const auto insert_entry = [this](uint64_t block, UndoEntry entry) { index_.insert_entry(block, entry); };
+  for (const UndoPosition end = committed_end_;;) {
+    is_index_used_ = true;
+    if (!std::exchange(has_index_timer_, true)) context_.scope.get_tasks().spawn(release_idle_index(shared_from_this()));
+    if (index_end_ >= end) co_return Status{};
+    if (is_indexing_) {
+      co_await changed_.wait(changed_.get_ticket());
+      continue;
+    }
+    if (services_.index_bytes >= context_.options.max_snapshot_index_bytes) {
+      co_return make_error(ErrorCode::kResourceExhausted,
+                           "the indexes of the snapshots that are being read have reached {} bytes; read fewer at once",
+                           context_.options.max_snapshot_index_bytes);
+    }
+    is_indexing_ = true;
+    const uint64_t old_size = index_.get_memory_size();
+    const std::optional<uint64_t> key_count =
+        index_end_.extent_index == end.extent_index ? std::optional(end.key_count) : std::nullopt;
+    const Result<bool> is_finished = co_await scan_keys(index_end_, key_count, insert_entry, deadline);
+    if (is_finished.value_or(false)) index_end_ = {index_end_.extent_index + 1};
+    services_.index_bytes += index_.get_memory_size() - old_size;
+    is_indexing_ = false;
+    changed_.notify_all();
+    if (!is_finished.ok()) co_return is_finished.status();
+  }
+}
+
+Task<> UndoLog::release_idle_index([[maybe_unused]] std::shared_ptr<UndoLog> self) {
+  while (std::exchange(is_index_used_, false) || is_indexing_) {
+    if (!co_await context_.scope.sleep_for(kIndexIdleTimeout)) co_return;
+  }
+  services_.index_bytes -= std::exchange(index_, {}).get_memory_size();
+  index_end_ = {};
+  has_index_timer_ = false;
+}
+
+}  // namespace ecvol

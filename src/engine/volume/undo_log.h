@@ -1,0 +1,118 @@
+// The old content of the blocks that a volume has written between one snapshot and the next.
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "engine/lane/lane.h"
+#include "engine/volume/undo_index.h"
+
+namespace ecvol {
+
+// Stands for an extent of a log that the extent map lacks. Extent 0 is the catalog's.
+inline constexpr uint32_t kMissingLogExtent = 0;
+
+// The functions are not called after the log has been dropped.
+struct UndoLogServices {
+  Context& context;
+  Sessions& sessions;
+  Lane& lane;
+  std::atomic<uint64_t>& index_bytes;  // Of all logs.
+  // Queues a request in the volume's stream, so that it commits before the volume's later writes (N1).
+  std::function<void(std::shared_ptr<WriteRequest>)> enqueue_request;
+  // Commits the log's next extent (V1). With `may_expire`, snapshots expire if there is no space otherwise.
+  std::function<Task<Result<uint32_t>>(bool may_expire)> allocate_extent;
+};
+
+struct OldBlock {
+  UndoKey key;
+  Block content;  // For kCopy.
+};
+
+// Belongs to the executor of the volume's lane. Only the volume's newest log gets keys, and the others are sealed.
+class UndoLog : public std::enable_shared_from_this<UndoLog> {
+ public:
+  // The extents are zero, unless seal_log() or start_loading() follows at once.
+  UndoLog(UndoLogServices services, uint32_t id, std::vector<uint32_t> extents);
+  uint32_t get_id() const { return id_; }
+  // Finds the end of the keys that earlier terms have stored, and then their blocks.
+  void start_loading();
+  bool is_loaded() const { return is_loaded_; }
+  Task<Status> wait_until_loaded(TimePoint deadline);
+  // A later log gets the further keys. `is_stored` says that an earlier term has written this one.
+  void seal_log(bool is_stored = false);
+  // No further operation starts.
+  void drop_log();
+  bool is_dropped() const { return is_dropped_; }
+  bool accepts_keys() const { return !is_sealed_; }
+  // The extents of this log and of later ones are not freed while the result exists.
+  [[nodiscard]] auto pin_extents() {
+    ++pin_count_;
+    return absl::Cleanup([this] {
+      if (--pin_count_ == 0) changed_.notify_all();
+    });
+  }
+  Task<> wait_until_unpinned();
+
+  // Includes the keys that are queued.
+  const SavedBlocks& get_saved_blocks() const { return saved_blocks_; }
+  // Queues the keys and copies of the leading `blocks` that have space, and returns their number.
+  size_t append_blocks(std::span<OldBlock> blocks);
+  // Returns after one attempt to get the extent that append_blocks() has lacked. That may have dropped the log.
+  Task<Status> wait_for_extent(TimePoint deadline, std::function<bool()> is_blocked);
+  bool has_uncommitted_keys();
+
+  // Makes get_index() cover all keys that are committed now, until the caller's next suspension. After an error it has
+  // a prefix of them.
+  Task<Status> update_index(TimePoint deadline);
+  const UndoIndex& get_index() const { return index_; }
+
+ private:
+  using KeyConsumer = absl::FunctionRef<void(uint64_t block, UndoEntry entry)>;
+  struct QueuedRequest {
+    std::shared_ptr<WriteRequest> request;
+    UndoPosition end;
+  };
+
+  KeyBlockId get_key_block_id(UndoPosition position) const {
+    return {id_, position.extent_index, static_cast<uint32_t>(position.get_key_block_index())};
+  }
+  // Reads some key blocks of the cursor's extent, and advances the cursor over their keys, at most to `key_count`.
+  // Returns whether the extent has no further key. `last_block` gets the last block with a key.
+  Task<Result<bool>> scan_keys(UndoPosition& cursor, std::optional<uint64_t> key_count, KeyConsumer consumer,
+                               TimePoint deadline, KeyBlock* last_block = nullptr);
+  // Adds the keys of the cursor's extent to `saved_blocks_`, and waits for the end of an outage.
+  Task<Status> load_extent(UndoPosition& cursor, KeyBlock* last_block);
+  Task<> load_keys(std::shared_ptr<UndoLog> self);
+  void enqueue_keys(std::vector<BlockWrite> copies);
+  Task<> allocate_extent(std::shared_ptr<UndoLog> self, bool may_expire);
+  Task<> release_idle_index(std::shared_ptr<UndoLog> self);
+
+  const UndoLogServices services_;
+  Context& context_;
+  const uint32_t id_;
+  std::vector<uint32_t> extents_;
+  UndoPosition head_;
+  KeyBlock head_block_;  // The keys before `head_` in its key block.
+  std::deque<QueuedRequest> queued_requests_;
+  UndoPosition committed_end_;  // As of the last has_uncommitted_keys(). Earlier extents never change.
+  SavedBlocks saved_blocks_;
+  UndoIndex index_;
+  UndoPosition index_end_;
+  size_t prefetch_extent_count_ = 0;  // The size of `extents_` at the last allocation ahead.
+  size_t pin_count_ = 0;
+  bool is_loaded_ = true;
+  bool is_sealed_ = false;
+  bool is_dropped_ = false;
+  bool is_allocating_ = false;
+  bool has_allocation_failed_ = false;
+  bool is_indexing_ = false;
+  bool has_index_timer_ = false;
+  bool is_index_used_ = false;  // Since the timer's last expiry.
+  Notifier changed_;
+};
+
+}  // namespace ecvol

@@ -1,0 +1,244 @@
+// Saves the old content of a volume's blocks in its newest undo log, and starts and drops those logs.
+#include <algorithm>
+#include <cstring>
+
+#include "engine/volume/volume_state.h"
+
+namespace ecvol {
+namespace {
+
+// A large write holds at most two such parts of old content in memory.
+constexpr uint64_t kSavePartBlockCount = 256;
+
+OldBlock make_old_block(uint64_t block, const uint8_t* content) {
+  if (is_all_zero({content, kBlockSize})) return {{block, UndoKind::kZero}, {}};
+  return {{block, UndoKind::kCopy}, Block::copy_from(content)};
+}
+
+Task<> prove_records(Checkpointer& checkpointer, std::shared_ptr<std::optional<Status>> result,
+                     std::shared_ptr<Notifier> finished) {
+  *result = co_await checkpointer.commit_checkpoint(kNoDeadline);
+  finished->notify_all();
+}
+
+}  // namespace
+
+void VolumeState::add_undo_log(uint32_t log_id, std::vector<uint32_t> extents) {
+  const auto enqueue_request = [this](std::shared_ptr<WriteRequest> request) {
+    last_save_ = request;
+    lane_.get_write_queue().enqueue_request(stream_, std::move(request));
+  };
+  const auto allocate_log_extent = [this, log_id](bool may_expire) {
+    return services_.allocate_log_extent(log_id, may_expire);
+  };
+  UndoLogServices services{
+      context_, services_.sessions, lane_, services_.snapshot_index_bytes, enqueue_request, allocate_log_extent};
+  undo_logs_.push_back(std::make_shared<UndoLog>(std::move(services), log_id, std::move(extents)));
+}
+
+void VolumeState::load_undo_logs(UndoLogIds ids, const std::map<uint32_t, std::vector<uint32_t>>& extents_by_log) {
+  log_ids_ = std::move(ids);
+  for (const auto& [log_id, extents] : extents_by_log) {
+    if (!undo_logs_.empty()) undo_logs_.back()->seal_log(/*is_stored=*/true);
+    add_undo_log(log_id, extents);
+  }
+  if (!undo_logs_.empty()) undo_logs_.back()->start_loading();
+}
+
+void VolumeState::set_undo_logs(UndoLogIds ids) {
+  log_ids_ = std::move(ids);
+  std::erase_if(undo_logs_, [this](const std::shared_ptr<UndoLog>& log) {
+    if (std::ranges::binary_search(log_ids_.listed, log->get_id())) return false;
+    log->drop_log();
+    dropped_logs_.push_back(log);
+    return true;
+  });
+  ECVOL_CHECK(undo_logs_.empty() || undo_logs_.back()->accepts_keys(), id_);
+}
+
+Task<> VolumeState::wait_for_extent_users() {
+  co_await wait_for_earlier_reads();
+  const std::vector<std::shared_ptr<UndoLog>> logs = dropped_logs_;
+  if (logs.empty()) co_return;
+  co_await wait_for_last_save();
+  for (const std::shared_ptr<UndoLog>& log : logs) co_await log->wait_until_unpinned();
+  for (const std::shared_ptr<UndoLog>& log : logs) std::erase(dropped_logs_, log);
+}
+
+Task<> VolumeState::wait_for_last_save() {
+  if (const std::shared_ptr<WriteRequest> request = last_save_)
+    co_await request->finished.wait_until([&] { return request->is_finished(); });
+}
+
+Task<Status> VolumeState::wait_for_save(std::shared_ptr<WriteRequest> request, TimePoint deadline) {
+  if (!request || request->state == WriteRequest::State::kCommitted) co_return Status{};
+  co_await wait_for_writes(request->finished, [&] { return request->is_finished(); }, deadline);
+  co_return request->state == WriteRequest::State::kCommitted ? Status() : context_.make_wait_error("the journal");
+}
+
+// A trim takes effect in the catalog's journal, at a time that the lane cannot order with a cut (N7).
+Task<Status> VolumeState::prepare_cut(TimePoint deadline) {
+  is_cut_prepared_ = true;
+  const auto is_decided = [this] { return !is_trimming_ || trimmed_blocks_.get_count() != 0; };
+  if (co_await changed_.wait_until(is_decided, deadline)) co_return Status{};
+  co_return context_.make_wait_error("the outcome of a trim");
+}
+
+void VolumeState::cut_volume(uint32_t log_id, uint32_t first_extent) {
+  // The log may have expired since the catalog's call.
+  if (!std::ranges::binary_search(log_ids_.listed, log_id)) return;
+  if (!undo_logs_.empty()) undo_logs_.back()->seal_log();
+  add_undo_log(log_id, {first_extent});
+  ++cut_count_;
+  is_held_ = true;
+  for (WriteEntry& entry : entries_) entry.precedes_cut = entry.is_queued;
+}
+
+void VolumeState::end_cut() {
+  is_cut_prepared_ = false;
+  is_held_ = false;
+  changed_.notify_all();
+}
+
+Task<> VolumeState::wait_for_writes_before_cut() {
+  co_await changed_.wait_until([this] { return std::ranges::none_of(entries_, &WriteEntry::precedes_cut); });
+}
+
+// A write of zeros changes no block that reads as zeros without an extent, or in a committed trim.
+uint64_t VolumeState::find_unsaved_block(const UndoLog& log, VolumeBlockRange blocks,
+                                         VolumeBlockRange skipped_blocks) const {
+  uint64_t block = blocks.begin;
+  while ((block = log.get_saved_blocks().find_missing_block({block, blocks.end})) < blocks.end) {
+    if (skipped_blocks.overlaps({block, block + 1})) {
+      block = skipped_blocks.end;
+    } else if (trimmed_blocks_.overlaps({block, block + 1})) {
+      block = trimmed_blocks_.end;
+    } else if (!extent_map_.find_block(block).may_hold_data()) {
+      block = round_up(block + 1, context_.layout.get_extent_block_count());
+    } else {
+      break;
+    }
+  }
+  return block;
+}
+
+Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks,
+                                          TimePoint& deadline) {
+  std::shared_ptr<UndoLog> log;
+  std::shared_ptr<WriteRequest> previous_part;
+  VolumeBlockRange blocks;
+  // Each suspension may bring a cut, an expiry or a hold, so the last pass has none.
+  while (!undo_logs_.empty()) {
+    ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
+    if (!services_.is_map_complete) {
+      co_return co_await confirm_error(
+          absl::DataLossError("the catalog is damaged, so a volume with snapshots cannot be written"), deadline);
+    }
+    if (is_held_) {
+      co_await changed_.wait_until([this] { return !is_held_; });
+      continue;
+    }
+    if (std::exchange(log, undo_logs_.back()) != undo_logs_.back()) blocks = entry->blocks;
+    if (!log->is_loaded()) {
+      ECVOL_CO_RETURN_IF_ERROR(co_await log->wait_until_loaded(deadline));
+      continue;
+    }
+    blocks.begin = find_unsaved_block(*log, blocks, skipped_blocks);
+    if (blocks.begin == blocks.end) break;
+    // Afterwards no other write changes the blocks until this one is queued (N4).
+    if (find_blocking_write(*entry, /*reads_old_data=*/true) != nullptr) {
+      ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
+      continue;
+    }
+    std::vector<uint64_t> unsaved_blocks;
+    const uint64_t part_end = std::min(blocks.end, blocks.begin + kSavePartBlockCount);
+    for (uint64_t block = blocks.begin; (block = find_unsaved_block(*log, {block, part_end}, skipped_blocks)) < part_end;)
+      unsaved_blocks.push_back(block++);
+    Result<std::vector<OldBlock>> old_blocks = co_await read_old_blocks(std::move(unsaved_blocks), deadline);
+    if (!old_blocks.ok()) co_return old_blocks.status();
+    if (previous_part) ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(previous_part, deadline));
+    ECVOL_CO_RETURN_IF_ERROR(co_await append_old_blocks(*log, *old_blocks, deadline));
+    previous_part = last_save_;
+  }
+  co_return Status{};
+}
+
+Task<Status> VolumeState::append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, TimePoint deadline) {
+  while (log.accepts_keys()) {
+    ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
+    if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
+    blocks = blocks.subspan(log.append_blocks(blocks));
+    if (blocks.empty()) break;
+    const std::function<bool()> is_blocked = [&] { return is_allocation_blocked(deadline); };
+    ECVOL_CO_RETURN_IF_ERROR(co_await log.wait_for_extent(deadline, is_blocked));
+  }
+  co_return Status{};
+}
+
+Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uint64_t> blocks, TimePoint& deadline) {
+  std::vector<OldBlock> old_blocks;
+  const auto is_known_zero = [this](uint64_t block) {
+    const auto [address, template_address] = extent_map_.find_block(block);
+    return address && !template_address && lane_.is_block_known_zero(*address);
+  };
+  if (std::ranges::all_of(blocks, is_known_zero)) {
+    for (const uint64_t block : blocks) old_blocks.push_back({{block, UndoKind::kZero}, {}});
+    // A trim of a large range must not occupy the thread.
+    if (blocks.size() == kSavePartBlockCount) co_await yield_execution();
+    co_return old_blocks;
+  }
+  const size_t size = (blocks.back() + 1 - blocks.front()) * kBlockSize;
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(size);
+  if ((co_await read_part(blocks.front() * kBlockSize, {buffer.get(), size}, deadline, ReadMode::kRewrite)).ok()) {
+    for (const uint64_t block : blocks)
+      old_blocks.push_back(make_old_block(block, &buffer[(block - blocks.front()) * kBlockSize]));
+    co_return old_blocks;
+  }
+  std::vector<Task<Result<OldBlock>>> reads;
+  reads.reserve(blocks.size());
+  for (const uint64_t block : blocks) reads.push_back(read_old_block(block, deadline));
+  for (Result<OldBlock>& block : co_await run_all(std::move(reads))) {
+    if (!block.ok()) co_return block.status();
+    old_blocks.push_back(*std::move(block));
+  }
+  const auto lost_count = std::ranges::count(old_blocks, UndoKind::kLost, [](const OldBlock& old) { return old.key.kind; });
+  if (lost_count != 0) {
+    context_.emit_event(EventSeverity::kWarning, "snapshot_block_lost",
+                        "{} unreadable blocks of volume_id={} at offset={} length={} are overwritten, so they stay "
+                        "unreadable in its snapshots",
+                        lost_count, id_, blocks.front() * kBlockSize, size);
+    // The wait for these blocks must not fail the write.
+    deadline = std::max(deadline, context_.get_io_deadline());
+  }
+  co_return old_blocks;
+}
+
+// Outside an outage, the write would succeed without a snapshot. So only the snapshot's block fails (N10).
+Task<Result<OldBlock>> VolumeState::read_old_block(uint64_t block, TimePoint deadline) {
+  Sessions& sessions = services_.sessions;
+  const auto is_outage = [&] { return sessions.has_excess_loss() || sessions.is_failing_fast(); };
+  const Block content = Block::allocate();
+  while (true) {
+    const bool was_outage = is_outage();
+    const std::vector<SessionId> session_ids = sessions.list_session_ids();
+    const Status status = co_await read_part(block * kBlockSize, content.get_bytes(), deadline, ReadMode::kRewrite);
+    if (status.ok()) co_return make_old_block(block, content.data());
+    ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
+    if (!absl::IsDataLoss(status) && is_outage()) co_return status;
+    if (absl::IsDataLoss(status) || (!was_outage && session_ids == sessions.list_session_ids()))
+      co_return OldBlock{{block, UndoKind::kLost}, {}};
+  }
+}
+
+Task<Status> VolumeState::save_trimmed_blocks(WriteEntries::iterator entry, TimePoint& deadline) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await save_old_blocks(entry, {}, deadline));
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(last_save_, deadline));
+  // The catalog's record must not survive a crash without the keys (J13).
+  const auto result = std::make_shared<std::optional<Status>>();
+  const auto finished = std::make_shared<Notifier>();
+  context_.scope.get_tasks().spawn(prove_records(services_.checkpointer, result, finished));
+  co_await wait_for_writes(*finished, [&] { return result->has_value(); }, deadline);
+  co_return result->value_or(context_.make_wait_error("a checkpoint"));
+}
+
+}  // namespace ecvol
