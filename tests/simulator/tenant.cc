@@ -31,6 +31,39 @@ VolumeModel& Tenant::add_clone(const VolumeModel& source, std::string name) {
                                            .source = &source});
 }
 
+std::vector<VolumeModel*> Tenant::add_snapshots(const std::string& name, std::span<const SnapshotStart> starts) {
+  std::vector<VolumeModel*> snapshots;
+  std::vector<SnapshotWrite> writes;
+  for (const auto& [volume, start_time] : starts) {
+    VolumeModel& snapshot = volumes_.emplace_back(VolumeModel{.name = volume->name + "/" + name,
+                                                              .size = volume->size,
+                                                              .history = volume->history.make_snapshot(start_time),
+                                                              .is_template = true,
+                                                              .origin = volume});
+    snapshots.push_back(&snapshot);
+    for (const auto& [id, times] : volume->write_times) {
+      if (!snapshot.history.find_outcome(id)) writes.push_back({&snapshot, id});
+    }
+  }
+  for (const VolumeModel* snapshot : snapshots) concurrent_writes_[snapshot] = writes;
+  return snapshots;
+}
+
+void Tenant::check_snapshot_prefix(const VolumeModel& snapshot) {
+  TimePoint last_included_start_time = TimePoint::min();
+  TimePoint first_excluded_acknowledgement_time = kNoDeadline;
+  for (const SnapshotWrite write : concurrent_writes_.at(&snapshot)) {
+    const std::optional<bool> is_included = write.snapshot->history.find_outcome(write.id);
+    const WriteTimes times = write.snapshot->origin->write_times.at(write.id);
+    if (is_included == true) last_included_start_time = std::max(last_included_start_time, times.start_time);
+    if (is_included == false)
+      first_excluded_acknowledgement_time = std::min(first_excluded_acknowledgement_time, times.acknowledgement_time);
+  }
+  if (first_excluded_acknowledgement_time < last_included_start_time)
+    scheduler_.fail("N12: the group of snapshot {} has a write, and lacks one that was acknowledged before",
+                    snapshot.name);
+}
+
 Task<Status> Tenant::send_request(Node& node, VolumeModel& volume, Request request) {
   if (!node.is_running()) co_return make_crash_error();
   ++node.call_count;
@@ -48,8 +81,10 @@ Task<Status> Tenant::execute_request(Node& node, VolumeModel& volume, Request re
   if (!was_open) {
     const SetStatus set_status = node.controller->get_status();
     term = set_status.is_active ? set_status.term : 0;
-    Result<std::shared_ptr<Volume>> opened =
-        co_await cluster_.limit_duration(node, node.controller->open_volume(volume.name), 1);
+    Task<Result<std::shared_ptr<Volume>>> opening =
+        volume.origin != nullptr ? node.controller->open_snapshot(volume.origin->name, volume.get_snapshot_name())
+                                 : node.controller->open_volume(volume.name);
+    Result<std::shared_ptr<Volume>> opened = co_await cluster_.limit_duration(node, std::move(opening), 1);
     if (node.is_crashed) co_return make_crash_error();
     if (!opened.ok()) co_return opened.status();
     handle = std::move(*opened);
@@ -118,6 +153,7 @@ void Tenant::check_content(const Node& node, VolumeModel& volume, VolumeHistory:
                            uint64_t offset, Bytes data) {
   const Status verdict = volume.history.end_read(start_time, offset, data);
   if (!verdict.ok()) scheduler_.fail("P2: volume {} on host {}: {}", volume.name, node.host, get_message(verdict));
+  if (volume.origin != nullptr) check_snapshot_prefix(volume);
 }
 
 Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& handle, Request request) {
@@ -139,6 +175,7 @@ Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& hand
   scheduler_.trace("host {} {} {} {}+{} starts as {}", node.host,
                    request.type == RequestType::kWrite ? "write" : "zero", volume.name, request.offset, request.length,
                    write->id);
+  WriteTimes& times = volume.write_times[write->id] = {get_time()};
   std::optional<ClientConnection> abandoned_connection;
   if (request.late_arrival_delay) {
     abandoned_connection.emplace(connections.order).close_socket();
@@ -162,6 +199,7 @@ Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& hand
   if (node.is_crashed) status = make_crash_error();
   scheduler_.trace("host {} write {} {} ends: {}", node.host, volume.name, write->id, status.ToString());
   volume.history.end_write(write->id, status.ok() && !abandoned_connection);
+  if (status.ok()) times.acknowledgement_time = get_time();
   outstanding_writes_.erase(write);
   co_return status;
 }

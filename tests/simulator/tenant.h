@@ -20,13 +20,29 @@ struct Request {
   bool has_zero_payload = false;  // A kWrite whose data is zeros.
 };
 
+struct WriteTimes {
+  TimePoint start_time;
+  TimePoint acknowledgement_time = kNoDeadline;
+};
+
+// A volume or a snapshot.
 struct VolumeModel {
-  std::string name;
+  std::string get_snapshot_name() const { return name.substr(name.find('/') + 1); }
+
+  std::string name;  // "VOLUME/NAME" for a snapshot.
   uint64_t size = 0;
   VolumeHistory history;
   uint32_t request_count = 0;  // Requests in progress.
   bool is_template = false;
   const VolumeModel* source = nullptr;  // The template, until the clone is flattened.
+  const VolumeModel* origin = nullptr;  // Set for a snapshot.
+  std::map<VolumeHistory::WriteId, WriteTimes> write_times{};
+};
+
+// The start of a snapshot's creation.
+struct SnapshotStart {
+  const VolumeModel* volume = nullptr;
+  VolumeHistory::LogicalTime time = 0;
 };
 
 class Tenant {
@@ -38,6 +54,10 @@ class Tenant {
   // Starts the history of a volume that reads as zeros. The model lives as long as the tenant.
   VolumeModel& add_volume(std::string name, uint64_t size);
   VolumeModel& add_clone(const VolumeModel& source, std::string name);
+  SnapshotStart start_snapshot(VolumeModel& volume) { return {&volume, volume.history.begin_read()}; }
+  // Follows the successful creation of one group. A read fails the run if the group has a write, and lacks one that was
+  // acknowledged before that write started.
+  std::vector<VolumeModel*> add_snapshots(const std::string& name, std::span<const SnapshotStart> starts);
   // Opens the volume on `node` if necessary. A wrong answer or a late one fails the run; an error is returned.
   Task<Status> send_request(Node& node, VolumeModel& volume, Request request);
   // Reads the whole volume and returns the first error.
@@ -72,6 +92,7 @@ class Tenant {
   Task<Status> execute_allocation_query(Node& node, VolumeModel& volume, Volume& handle, Request request);
   void check_content(const Node& node, VolumeModel& volume, VolumeHistory::LogicalTime start_time, uint64_t offset,
                      Bytes data);
+  void check_snapshot_prefix(const VolumeModel& snapshot);
   Task<Status> execute_write(Node& node, VolumeModel& volume, Volume& handle, Request request);
   void check_write_duration(const OutstandingWrite& write, TimePoint start_time, bool is_acknowledged);
   uint64_t count_parts(Request request) const;
@@ -81,6 +102,12 @@ class Tenant {
   Scheduler& scheduler_;
   std::optional<SelfCheckingLayout> self_checking_layout_;
   std::deque<VolumeModel> volumes_;
+  struct SnapshotWrite {
+    const VolumeModel* snapshot = nullptr;
+    VolumeHistory::WriteId id = 0;
+  };
+  // By snapshot: the writes of its group whose outcome only its reads can show.
+  std::map<const VolumeModel*, std::vector<SnapshotWrite>> concurrent_writes_;
   std::list<OutstandingWrite> outstanding_writes_;
   std::map<std::pair<const Node*, const VolumeModel*>, Progress> progress_;
   std::map<std::pair<const Node*, const VolumeModel*>, Connections> connections_;

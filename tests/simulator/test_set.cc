@@ -132,6 +132,24 @@ Status TestSet::flatten_volume(const VolumeModel& volume) {
   return remaining_size.status();
 }
 
+std::vector<VolumeModel*> TestSet::create_snapshots(const std::string& name, const std::vector<VolumeModel*>& volumes) {
+  std::vector<SnapshotStart> starts;
+  std::vector<std::string> volume_names;
+  for (VolumeModel* volume : volumes) {
+    starts.push_back(tenant_.start_snapshot(*volume));
+    volume_names.push_back(volume->name);
+  }
+  require_ok(call(get_controller().create_snapshots(name, volume_names, /*unix_seconds=*/1)));
+  std::vector<VolumeModel*> snapshots = tenant_.add_snapshots(name, starts);
+  snapshots_.insert(snapshots_.end(), snapshots.begin(), snapshots.end());
+  return snapshots;
+}
+
+Status TestSet::delete_snapshot(const VolumeModel& snapshot) {
+  forget_snapshot(snapshot);
+  return call(get_controller().delete_snapshots(snapshot.get_snapshot_name(), {snapshot.origin->name}));
+}
+
 Status TestSet::write_blocks(VolumeModel& volume, uint64_t first_block, uint64_t block_count) {
   return scheduler_.run_task(
       tenant_.send_request(*node_, volume, {RequestType::kWrite, first_block * kBlockSize, block_count * kBlockSize}));
@@ -268,7 +286,9 @@ void TestSet::complete_scrub() {
 }
 
 void TestSet::verify_volumes() {
-  for (VolumeModel* volume : volumes_) require_ok(scheduler_.run_task(tenant_.verify_volume(*node_, *volume)));
+  for (const std::vector<VolumeModel*>* volumes : {&volumes_, &snapshots_}) {
+    for (VolumeModel* volume : *volumes) require_ok(scheduler_.run_task(tenant_.verify_volume(*node_, *volume)));
+  }
 }
 
 void TestSet::verify_set() {

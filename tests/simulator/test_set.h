@@ -59,6 +59,13 @@ class TestSet {
   Status delete_volume(VolumeModel& volume);
   VolumeModel& clone_volume(const VolumeModel& source, const std::string& name);
   Status flatten_volume(const VolumeModel& volume);
+  // verify_volumes() includes the snapshots until they are deleted or forgotten.
+  std::vector<VolumeModel*> create_snapshots(const std::string& name, const std::vector<VolumeModel*>& volumes);
+  VolumeModel& create_snapshot(VolumeModel& volume, const std::string& name) {
+    return *create_snapshots(name, {&volume}).front();
+  }
+  Status delete_snapshot(const VolumeModel& snapshot);
+  void forget_snapshot(const VolumeModel& snapshot) { std::erase(snapshots_, &snapshot); }
   Status write_blocks(VolumeModel& volume, uint64_t first_block, uint64_t block_count = 1);
   Status read_blocks(VolumeModel& volume, uint64_t first_block, uint64_t block_count = 1);
   // Returns before the request runs. The result is stored when it ends.
@@ -111,6 +118,7 @@ class TestSet {
   Node* node_ = nullptr;
   std::vector<SimulatedDisk*> member_disks_;
   std::vector<VolumeModel*> volumes_;
+  std::vector<VolumeModel*> snapshots_;
   uint64_t segment_table_offset_ = 0;
   TaskGroup requests_;
   LoadReport load_report_;

@@ -34,6 +34,21 @@ VolumeHistory::WriteId VolumeHistory::begin_write(uint64_t offset, uint64_t leng
   return id;
 }
 
+VolumeHistory VolumeHistory::make_snapshot(LogicalTime start_time) const {
+  VolumeHistory snapshot = *this;
+  for (Write& write : snapshot.writes_) {
+    if (write.visible_time < start_time) continue;
+    write.visible_time = kNever;
+    write.failure_time = std::min(write.failure_time, time_);
+  }
+  return snapshot;
+}
+
+std::optional<bool> VolumeHistory::find_outcome(WriteId id) const {
+  if (id >= writes_.size() || writes_[id].is_excluded) return false;
+  return writes_[id].visible_time != kNever ? std::optional(true) : std::nullopt;
+}
+
 const uint8_t* VolumeHistory::get_expected_bytes(WriteId id, uint64_t offset) const {
   if (writes_[id].content == WriteContent::kZeros) return Block::get_zero_block().data();
   const uint64_t pattern = mix_bits(mix_bits(mix_bits(writes_[id].salt) + id) + offset / kBlockSize) % kPatternCount;

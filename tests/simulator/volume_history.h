@@ -35,6 +35,12 @@ class VolumeHistory {
     return clone;
   }
 
+  // The history of a snapshot, which is one atomic read between `start_time` and now. Its reads reveal which of the
+  // writes it has that were not visible at `start_time`.
+  VolumeHistory make_snapshot(LogicalTime start_time) const;
+  // Whether the reads so far have shown that the write has taken effect. Nothing if they have not decided it.
+  std::optional<bool> find_outcome(WriteId id) const;
+
   // Later writes of a pattern take their bytes from self-checking blocks, or from random ones for nullopt.
   void set_self_checking_layout(std::optional<SelfCheckingLayout> layout) { layout_ = layout; }
   WriteId begin_write(uint64_t offset, uint64_t length, WriteContent content);

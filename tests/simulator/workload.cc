@@ -36,7 +36,8 @@ Workload::Workload(Cluster& cluster, Monitor& monitor)
       read_percent_(random_.draw_choice<uint64_t>({20, 40, 60})),
       large_request_percent_(random_.draw_choice<uint64_t>({1, 3, 10})),
       abandoned_write_percent_(random_.draw_choice<uint64_t>({0, 1, 5})),
-      has_clones_(random_.draw_one_in(2)) {
+      has_clones_(random_.draw_one_in(2)),
+      has_snapshots_(mix_bits(cluster.get_options().seed) % 2 == 0) {
   // One layout for all volumes, so that a stale block of any volume has the CRC-32C of the expected one.
   if (!random_.draw_one_in(4))
     tenant_.set_self_checking_layout(kSelfCheckingLayouts[random_.draw_below(kSelfCheckingLayouts.size())]);
@@ -59,7 +60,8 @@ Task<> Workload::generate_requests() {
     for (uint64_t count = 0; count < burst_size && suspension_count_ == 0 && !volumes_.empty() && !nodes.empty();
          ++count) {
       Node& node = *random_.draw_element(nodes);
-      VolumeModel& volume = *random_.draw_element(volumes_);
+      VolumeModel& volume = !snapshots_.empty() && random_.draw_one_in(5) ? *random_.draw_element(snapshots_).model
+                                                                          : *random_.draw_element(volumes_);
       if (node.call_count < kMaxRequestsPerNode) requests_.spawn(send_request(node, volume, draw_request(volume)));
       if (random_.draw_one_in(3)) co_await sleep_for(random_.draw_duration({}, 300us));
     }
@@ -104,9 +106,10 @@ Task<> Workload::send_request(Node& node, VolumeModel& volume, Request request) 
   const TimePoint start_time = get_time();
   const Status status = co_await tenant_.send_request(node, volume, request);
   ++scheduler_.get_counters()[status.ok() ? "requests.successful" : "requests.failed"];
+  if (volume.origin != nullptr) ++scheduler_.get_counters()[status.ok() ? "snapshots.read" : "snapshots.read_failed"];
   if (status.ok()) {
     ++successful_request_count_;
-  } else {
+  } else if (volume.origin == nullptr || !is_snapshot_error_permitted(volume, status)) {
     check_error(node, status, start_time);
   }
 }
@@ -127,13 +130,15 @@ void Workload::check_error(const Node& node, const Status& status, TimePoint sta
 }
 
 Task<> Workload::generate_volume_operations() {
-  const auto max_interval = random_.draw_choice<Duration>({100ms, 400ms, 1s}) / (has_clones_ ? 3 : 1);
+  const auto max_interval = random_.draw_choice<Duration>({100ms, 400ms, 1s}) / (has_clones_ || has_snapshots_ ? 3 : 1);
   while (!is_stopped_) {
     co_await sleep_for(random_.draw_duration({}, volumes_.size() < 2 ? 10ms : max_interval));
     if (suspension_count_ > 0 || is_stopped_) continue;
     is_volume_operation_running_ = true;
     const uint64_t choice = random_.draw_below(4);
-    if (has_clones_ && !volumes_.empty() && !random_.draw_one_in(3)) {
+    if (has_snapshots_ && !volumes_.empty() && random_.draw_one_in(2)) {
+      co_await run_snapshot_operation();
+    } else if (has_clones_ && !volumes_.empty() && !random_.draw_one_in(3)) {
       co_await run_clone_operation();
     } else if (volumes_.empty() || (choice < 2 && volumes_.size() < kMaxVolumeCount)) {
       co_await create_volume();
@@ -147,8 +152,10 @@ Task<> Workload::generate_volume_operations() {
 }
 
 uint64_t Workload::draw_growth() {
-  return kBlockSize *
-         random_.draw_between(1, monitor_.get_status().capacity_bytes / kBlockSize / (has_clones_ ? 5 : 3));
+  return kBlockSize * random_.draw_between(1, monitor_.get_status().capacity_bytes / kBlockSize /
+                                                  (has_snapshots_ ? 8
+                                                   : has_clones_  ? 5
+                                                                  : 3));
 }
 
 std::string Workload::draw_unused_name() {
@@ -190,9 +197,11 @@ Task<> Workload::delete_volume(VolumeModel& volume) {
     if (random_.draw_one_in(2)) co_await flatten_volume(clone);
     if (clone.source != nullptr) co_await delete_volume(clone);
   }
+  forget_snapshots(volume);
   co_await close_volume(volume);
   const Status status = co_await repeat_until_decided(
-      "delete " + volume.name, [&](Controller& controller) { return controller.delete_volume(volume.name); },
+      "delete " + volume.name,
+      [&](Controller& controller) { return controller.delete_volume(volume.name, has_snapshots_); },
       ErrorCode::kNotFound);
   if (!status.ok()) scheduler_.fail("delete_volume failed: {}", status.ToString());
 }
@@ -288,8 +297,14 @@ Task<> Workload::overwrite_bad_blocks(Node& node) {
   if (!blocks.ok()) scheduler_.fail("list_bad_blocks failed: {}", blocks.status().ToString());
   std::set<std::string> template_names;
   for (const BadBlock& block : *blocks) {
-    const auto volume = std::ranges::find(volumes_, block.volume_name, &VolumeModel::name);
+    const std::string name = block.volume_name.substr(0, block.volume_name.find('/'));
+    const auto volume = std::ranges::find(volumes_, name, &VolumeModel::name);
     if (volume == volumes_.end()) scheduler_.fail("a bad block is in the unknown volume '{}'", block.volume_name);
+    if (name != block.volume_name) {
+      co_await delete_all_snapshots(**volume);
+      while (node.controller->get_status().freeing_bytes != 0) co_await sleep_for(5ms);
+      continue;
+    }
     if ((*volume)->is_template) template_names.insert(block.volume_name);
     for (VolumeModel* target : (*volume)->is_template ? list_clones(**volume) : std::vector{*volume})
       co_await overwrite_block(node, *target, block.offset);
@@ -336,6 +351,7 @@ Task<> Workload::verify_volumes(Node& node) {
     }
     const Status status = co_await tenant_.verify_volume(node, *volume);
     if (!status.ok()) scheduler_.fail("P1: volume {} is unreadable: {}", volume->name, status.ToString());
+    co_await verify_snapshots(node, *volume, *info);
   }
 }
 

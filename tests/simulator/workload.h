@@ -1,6 +1,8 @@
 // Random tenant requests and volume operations.
 #pragma once
 
+#include <set>
+
 #include "simulator/monitor.h"
 #include "simulator/tenant.h"
 
@@ -19,13 +21,18 @@ class Workload {
   bool is_idle() const { return requests_.get_task_count() == 0 && !is_volume_operation_running_; }
   uint64_t get_successful_request_count() const { return successful_request_count_; }
 
-  // A template with bad blocks is deleted, after its clones have overwritten them and are flattened.
+  // A template with bad blocks is deleted, after its clones have overwritten them and are flattened. So are the
+  // snapshots of a volume whose undo logs have some.
   Task<> overwrite_bad_blocks(Node& node);
   // Fails the run unless `node` lists exactly the expected volumes and all their blocks read correctly.
   Task<> verify_volumes(Node& node);
 
  private:
   using VolumeOperation = std::function<Task<Status>(Controller&)>;
+  struct SnapshotState {
+    VolumeModel* model = nullptr;
+    TimePoint start_time;  // Of its creation.
+  };
 
   Task<> generate_requests();
   Request draw_request(const VolumeModel& volume);
@@ -51,12 +58,27 @@ class Workload {
   uint64_t draw_growth();
   Task<Status> repeat_until_decided(std::string description, VolumeOperation operation, ErrorCode repetition_code);
 
+  // snapshot_workload.cc.
+  // Creates or deletes a snapshot, or changes a reserve.
+  Task<> run_snapshot_operation();
+  Task<> create_snapshots();
+  Task<> delete_snapshot(const VolumeModel& snapshot);
+  Task<> delete_all_snapshots(const VolumeModel& volume);
+  Task<> set_snapshot_reserve();
+  void forget_snapshots(const VolumeModel& volume);
+  // Whether the snapshot may answer with `status`, whatever the present faults are.
+  bool is_snapshot_error_permitted(const VolumeModel& snapshot, const Status& status);
+  Task<> verify_snapshots(Node& node, const VolumeModel& volume, const VolumeInfo& info);
+
   Cluster& cluster_;
   Scheduler& scheduler_;
   Random& random_;
   Monitor& monitor_;
   Tenant tenant_;
   std::vector<VolumeModel*> volumes_;
+  std::vector<SnapshotState> snapshots_;            // Oldest first. It omits one whose deletion has started.
+  std::set<const VolumeModel*> missing_snapshots_;  // A request has not found them.
+  uint64_t snapshot_serial_ = 0;
   TaskGroup requests_;
   // The traffic's shape, which differs by seed.
   const uint64_t hot_block_count_;
@@ -65,6 +87,7 @@ class Workload {
   const uint64_t large_request_percent_;
   const uint64_t abandoned_write_percent_;
   const bool has_clones_;
+  const bool has_snapshots_;
   uint64_t successful_request_count_ = 0;
   uint32_t suspension_count_ = 0;
   bool is_volume_operation_running_ = false;

@@ -79,7 +79,8 @@ class Catalog {
   // Writes the fenced rows whole, each through its volume's lane. Returns those that have a volume, or nothing if that
   // has failed. The catalog repairs the other rows by itself.
   Task<std::optional<std::vector<uint64_t>>> rewrite_volume_rows(std::vector<RowUpdate> updates);
-  // An empty name is the catalog, and "VOLUME/SNAPSHOT" an undo log. Nothing is returned for an extent without an owner.
+  // An empty name is the catalog, and "VOLUME/SNAPSHOT" an undo log. Nothing is returned for an extent without an
+  // owner.
   std::optional<VolumeLocation> locate_address(uint64_t address) const;
 
   // Refuses further requests, and waits until every accepted one is destaged and every extent is freed.

@@ -90,7 +90,8 @@ void Catalog::load_unowned_extents() {
   std::vector<uint32_t> freeing_extents;
   for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count; ++extent) {
     const ExtentOwner owner = store_.get_extent_owner(extent);
-    if (is_system_extent(extent) || entries_.contains(owner.volume_id) || volume_ids_by_log_.contains(owner.volume_id)) continue;
+    if (is_system_extent(extent) || entries_.contains(owner.volume_id) || volume_ids_by_log_.contains(owner.volume_id))
+      continue;
     if (owner.volume_id == ExtentOwner::kFree && !has_lost_record) {
       array_.set_extent_state(extent, ExtentState::kFree);
       free_extents_.insert(free_extents_.end(), extent);
@@ -120,7 +121,8 @@ Task<Result<uint32_t>> Catalog::allocate_extent(uint32_t volume_id, uint32_t vol
   if (free_extents_.empty()) co_return absl::ResourceExhaustedError("no extent is free");
   const uint32_t extent = free_extents_.extract(free_extents_.begin()).value();
   ++entries_.at(volume_id).allocated_extent_count;
-  if (!co_await commit_allocation(extent, {volume_id, volume_extent})) co_return context_.make_wait_error("the catalog");
+  if (!co_await commit_allocation(extent, {volume_id, volume_extent}))
+    co_return context_.make_wait_error("the catalog");
   co_return extent;
 }
 

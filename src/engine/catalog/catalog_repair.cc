@@ -148,7 +148,8 @@ Task<std::optional<std::vector<uint64_t>>> Catalog::rewrite_volume_rows(std::vec
     const uint64_t extent = update.row / layout_.get_extent_row_count();
     if (extent < layout_.get_first_volume_extent()) continue;
     const uint32_t owner_id = store_.get_extent_owner(extent).volume_id;
-    const auto entry = entries_.find(volume_ids_by_log_.contains(owner_id) ? volume_ids_by_log_.at(owner_id) : owner_id);
+    const auto entry =
+        entries_.find(volume_ids_by_log_.contains(owner_id) ? volume_ids_by_log_.at(owner_id) : owner_id);
     if (entry == entries_.end()) continue;
     const auto lane = std::ranges::find(volume_lanes_, &entry->second.state->get_lane(), &VolumeLane::lane);
     rows.push_back(update.row);

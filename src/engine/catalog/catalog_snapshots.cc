@@ -94,9 +94,9 @@ Result<std::shared_ptr<Volume>> Catalog::open_snapshot(const std::string& volume
     return make_missing_snapshot_error(volume, name);
   if (snapshot->state == SnapshotState::kExpired)
     return make_error(ErrorCode::kNotFound, "snapshot {} has expired", quote_name(volume.name + "/" + name));
-  return std::make_shared<SnapshotHandle>(std::move(owner), context_.scope,
-                                          fmt::format("{}/{}@{}", get_identity(volume), name, snapshot->get_nonce()),
-                                          (*entry)->state, SnapshotId{snapshot->id, snapshot->block_count * kBlockSize});
+  return std::make_shared<SnapshotHandle>(
+      std::move(owner), context_.scope, fmt::format("{}/{}@{}", get_identity(volume), name, snapshot->get_nonce()),
+      (*entry)->state, SnapshotId{snapshot->id, snapshot->block_count * kBlockSize});
 }
 
 Result<std::vector<VolumeEntry>> Catalog::copy_volume_entries(const std::vector<std::string>& names) {
@@ -154,7 +154,8 @@ Task<Status> Catalog::create_snapshots(std::string name, std::vector<std::string
       continue;
     }
     ECVOL_CO_RETURN_IF_ERROR(add_pending_snapshots(*volumes, name, unix_seconds));
-    if (has_snapshots_flag_) co_return co_await apply_checked_change(run_creation(*std::move(volumes), deadline), deadline);
+    if (has_snapshots_flag_)
+      co_return co_await apply_checked_change(run_creation(*std::move(volumes), deadline), deadline);
     ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
   }
 }

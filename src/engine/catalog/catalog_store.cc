@@ -29,16 +29,35 @@ VolumeEntry CatalogStore::copy_trim_into(VolumeEntry entry) const {
 }
 
 // An entry stays in its block while it fits. Otherwise it goes to the emptiest one, where it can grow the most.
-std::optional<size_t> CatalogStore::choose_table_block(const VolumeEntry& entry, size_t reserve_size) const {
+std::optional<size_t> CatalogStore::choose_table_block(const VolumeEntry& entry, size_t reserve_size,
+                                                       const std::vector<size_t>& remaining_sizes) const {
   const size_t size = get_encoded_size(entry);
   if (const auto current = table_indexes_.find(entry.id); current != table_indexes_.end()) {
     const VolumeEntry& old_entry = *std::ranges::find(table_[current->second], entry.id, &VolumeEntry::id);
     const size_t old_size = get_encoded_size(old_entry);
-    if (size <= old_size || size + reserve_size <= remaining_sizes_[current->second] + old_size) return current->second;
+    if (size <= old_size || size + reserve_size <= remaining_sizes[current->second] + old_size) return current->second;
   }
-  const auto emptiest = std::ranges::max_element(remaining_sizes_);
+  const auto emptiest = std::ranges::max_element(remaining_sizes);
   if (size + reserve_size > *emptiest) return std::nullopt;
-  return emptiest - remaining_sizes_.begin();
+  return emptiest - remaining_sizes.begin();
+}
+
+std::vector<size_t> CatalogStore::plan_replacements(const std::vector<VolumeEntry>& entries) const {
+  std::vector<size_t> remaining_sizes = remaining_sizes_;
+  std::vector<size_t> table_indexes;
+  std::set<size_t> changed_indexes;
+  for (const VolumeEntry& entry : entries) {
+    const VolumeEntry stored = copy_trim_into(entry);
+    const std::optional<size_t> table_index = choose_table_block(stored, kTrimReserveSize, remaining_sizes);
+    if (!table_index) return {};
+    remaining_sizes[table_indexes_.at(entry.id)] += get_encoded_size(*find_volume(entry.id));
+    remaining_sizes[*table_index] -= get_encoded_size(stored);
+    changed_indexes.insert({table_indexes_.at(entry.id), *table_index});
+    table_indexes.push_back(*table_index);
+  }
+  // Both copies of the header and of each changed block are in one request. One entry may always move.
+  if (1 + changed_indexes.size() > std::max<size_t>(layout_.max_request_block_count / 2, 3)) return {};
+  return table_indexes;
 }
 
 std::vector<size_t> CatalogStore::choose_table_blocks(const std::vector<VolumeEntry>& new_entries) const {
@@ -106,19 +125,36 @@ Task<bool> CatalogStore::store_trim(uint32_t volume_id, StoredTrim trim) {
   co_return co_await store_entry(std::move(entry), /*reserve_size=*/0);
 }
 
-Task<bool> CatalogStore::store_entry(VolumeEntry entry, size_t reserve_size) {
-  const std::optional<size_t> table_index = choose_table_block(entry, reserve_size);
-  ECVOL_CHECK(table_index.has_value());
+std::vector<uint64_t> CatalogStore::move_to_table_block(VolumeEntry entry, size_t table_index) {
   std::vector<uint64_t> indexes = remove_from_table(entry.id);
-  if (indexes.empty() || indexes.front() != 1 + *table_index) indexes.push_back(1 + *table_index);
-  if (entry.id > header_.last_volume_id) {
-    header_.last_volume_id = entry.id;
+  if (indexes.empty() || indexes.front() != 1 + table_index) indexes.push_back(1 + table_index);
+  const uint32_t last_id = entry.snapshots.entries.empty() ? entry.id : entry.snapshots.entries.back().id;
+  if (last_id > header_.last_volume_id) {
+    header_.last_volume_id = last_id;
     is_header_changed_ = true;
   }
   if (std::exchange(is_header_changed_, false)) indexes.push_back(0);
-  table_indexes_[entry.id] = *table_index;
-  table_[*table_index].push_back(std::move(entry));
-  remaining_sizes_[*table_index] = get_remaining_size(table_[*table_index]);
+  table_indexes_[entry.id] = table_index;
+  table_[table_index].push_back(std::move(entry));
+  remaining_sizes_[table_index] = get_remaining_size(table_[table_index]);
+  return indexes;
+}
+
+Task<bool> CatalogStore::store_volumes(std::vector<VolumeEntry> entries) {
+  const std::vector<size_t> table_indexes = plan_replacements(entries);
+  ECVOL_CHECK(!table_indexes.empty() && damage_.empty(), entries.size());
+  std::set<uint64_t> indexes;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    std::ranges::copy(move_to_table_block(copy_trim_into(std::move(entries[index])), table_indexes[index]),
+                      std::inserter(indexes, indexes.end()));
+  }
+  co_return co_await store_blocks(std::vector(indexes.begin(), indexes.end()));
+}
+
+Task<bool> CatalogStore::store_entry(VolumeEntry entry, size_t reserve_size) {
+  const std::optional<size_t> table_index = choose_table_block(entry, reserve_size);
+  ECVOL_CHECK(table_index.has_value());
+  std::vector<uint64_t> indexes = move_to_table_block(std::move(entry), *table_index);
   // One copy of the row may be unreadable, and the destage of a full row reads nothing.
   if (!damage_.empty()) co_return co_await store_row(layout_.locate_block(1 + *table_index).row);
   co_return co_await store_blocks(std::move(indexes));

@@ -46,6 +46,8 @@ class CatalogStore {
   }
   // Whether add_volumes() can store all `entries`, whose ids are new and ascending, in one request.
   bool can_add_volumes(const std::vector<VolumeEntry>& entries) const { return !choose_table_blocks(entries).empty(); }
+  // Whether store_volumes() can replace the entries with the same ids in one request.
+  bool can_store_volumes(const std::vector<VolumeEntry>& entries) const { return !plan_replacements(entries).empty(); }
   // Whether `entry` fits its current block, in a row of which the load has neither omitted nor doubted anything.
   // store_volume() accepts such an entry despite damage.
   bool stays_in_intact_row(const VolumeEntry& entry) const;
@@ -58,6 +60,8 @@ class CatalogStore {
   Task<bool> store_volume(VolumeEntry entry);
   // Atomic for all `entries`.
   Task<bool> add_volumes(std::vector<VolumeEntry> entries);
+  // The same for existing volumes. It keeps their trims, and takes the ids of their new snapshots.
+  Task<bool> store_volumes(std::vector<VolumeEntry> entries);
   Task<bool> store_trim(uint32_t volume_id, StoredTrim trim);
   Task<bool> erase_volume(uint32_t volume_id);
   // `extents` are sorted.
@@ -101,7 +105,15 @@ class CatalogStore {
   const VolumeEntry* find_volume(uint32_t volume_id) const;
   VolumeEntry copy_trim_into(VolumeEntry entry) const;
   Task<bool> store_entry(VolumeEntry entry, size_t reserve_size);
-  std::optional<size_t> choose_table_block(const VolumeEntry& entry, size_t reserve_size) const;
+  std::optional<size_t> choose_table_block(const VolumeEntry& entry, size_t reserve_size) const {
+    return choose_table_block(entry, reserve_size, remaining_sizes_);
+  }
+  std::optional<size_t> choose_table_block(const VolumeEntry& entry, size_t reserve_size,
+                                           const std::vector<size_t>& remaining_sizes) const;
+  // The table block for each of `entries`, whose volumes exist. Empty unless all fit, and one request holds them.
+  std::vector<size_t> plan_replacements(const std::vector<VolumeEntry>& entries) const;
+  // Returns the block indexes that have changed.
+  std::vector<uint64_t> move_to_table_block(VolumeEntry entry, size_t table_index);
   // The table block for each of `new_entries`. Empty unless all fit.
   std::vector<size_t> choose_table_blocks(const std::vector<VolumeEntry>& new_entries) const;
   // Returns the block indexes that have changed.

@@ -177,9 +177,10 @@ Task<> Catalog::expire_snapshot(const Entry& requester) {
            entry.volume.snapshot_reserve_extent_count;
   };
   const Entry& entry = std::ranges::max_element(entries_, {}, get_excess)->second;
-  const std::string cause = fmt::format("the set is full, and the volume's snapshots take {} with a reserve of {}",
-                                        format_size(entry.count_log_extents() * layout_.get_extent_size()),
-                                        format_size(entry.volume.snapshot_reserve_extent_count * layout_.get_extent_size()));
+  const std::string cause =
+      fmt::format("the set is full, and the volume's snapshots take {} with a reserve of {}",
+                  format_size(entry.count_log_extents() * layout_.get_extent_size()),
+                  format_size(entry.volume.snapshot_reserve_extent_count * layout_.get_extent_size()));
   std::vector<VolumeEntry> volumes = {entry.volume};
   const std::string name = entry.volume.name + "/";
   const SnapshotEntry snapshot = volumes.front().snapshots.expire_first_log();
@@ -200,13 +201,15 @@ Task<Status> Catalog::set_snapshot_reserve(std::string name, uint64_t size) {
     const uint64_t added_count = extent_count - std::min(extent_count, (*entry)->snapshot_reservation);
     if (added_count > count_unreserved_extents()) {
       co_return make_error(ErrorCode::kResourceExhausted, "no space for a snapshot reserve of {}: {} are free",
-                           format_size_with_bytes(size), format_size(count_unreserved_extents() * layout_.get_extent_size()));
+                           format_size_with_bytes(size),
+                           format_size(count_unreserved_extents() * layout_.get_extent_size()));
     }
     volume.snapshot_reserve_extent_count = extent_count;
     ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
     if (!has_snapshots_flag_) continue;
     // No log takes the extents during the commit.
-    (*entry)->volume.snapshot_reserve_extent_count = std::max((*entry)->volume.snapshot_reserve_extent_count, volume.snapshot_reserve_extent_count);
+    (*entry)->volume.snapshot_reserve_extent_count =
+        std::max((*entry)->volume.snapshot_reserve_extent_count, volume.snapshot_reserve_extent_count);
     update_snapshot_reservation(**entry);
     std::vector<VolumeEntry> volumes = {std::move(volume)};
     co_return co_await apply_checked_change(change_snapshot_lists(std::move(volumes)), deadline);

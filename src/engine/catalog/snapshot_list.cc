@@ -27,8 +27,8 @@ bool SnapshotList::is_valid() const {
 }
 
 const SnapshotEntry* SnapshotList::find_snapshot(const std::string& name) const {
-  const auto entry =
-      std::ranges::find_if(entries, [&](const SnapshotEntry& other) { return other.is_listed() && other.name == name; });
+  const auto entry = std::ranges::find_if(
+      entries, [&](const SnapshotEntry& other) { return other.is_listed() && other.name == name; });
   return entry != entries.end() ? &*entry : nullptr;
 }
 

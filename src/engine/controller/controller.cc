@@ -523,7 +523,8 @@ Task<Result<uint64_t>> Controller::flatten_volume(std::string name) {
   });
 }
 
-Task<Status> Controller::create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds) {
+Task<Status> Controller::create_snapshots(std::string name, std::vector<std::string> volume_names,
+                                          uint64_t unix_seconds) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return active->get_catalog().create_snapshots(name, volume_names, unix_seconds);
   });
@@ -535,7 +536,8 @@ Task<Status> Controller::delete_snapshots(std::string name, std::vector<std::str
   });
 }
 
-Task<Result<std::shared_ptr<Volume>>> Controller::open_snapshot(std::string volume_name, std::string name, uint64_t nonce) {
+Task<Result<std::shared_ptr<Volume>>> Controller::open_snapshot(std::string volume_name, std::string name,
+                                                                uint64_t nonce) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return make_ready_task(active->get_catalog().open_snapshot(volume_name, name, nonce, active));
   });

@@ -78,7 +78,8 @@ Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64
       const UndoKey key = keys->get_key(index);
       const UndoPosition next = cursor.add_key(key.kind);
       if (next.count_used_blocks() > layout.get_extent_block_count()) co_return make_damage_error();
-      consumer(key.block, {key.kind, key.kind == UndoKind::kCopy ? get_slot_address(layout, extent, cursor.slot_count) : 0});
+      consumer(key.block,
+               {key.kind, key.kind == UndoKind::kCopy ? get_slot_address(layout, extent, cursor.slot_count) : 0});
       cursor = next;
     }
     if (last_block != nullptr) *last_block = keys->is_full() ? KeyBlock() : *keys;
@@ -146,7 +147,8 @@ size_t UndoLog::append_blocks(std::span<OldBlock> blocks) {
     }
     if (head_.extent_index == extents_.size()) break;
     if (block.key.kind == UndoKind::kCopy)
-      copies.push_back({get_slot_address(layout, extents_[head_.extent_index], head_.slot_count), std::move(block.content)});
+      copies.push_back(
+          {get_slot_address(layout, extents_[head_.extent_index], head_.slot_count), std::move(block.content)});
     head_block_.append_key(block.key);
     head_ = head_.add_key(block.key.kind);
     saved_blocks_.insert_block(block.key.block);
@@ -211,7 +213,8 @@ Task<Status> UndoLog::update_index(TimePoint deadline) {
   const auto insert_entry = [this](uint64_t block, UndoEntry entry) { index_.insert_entry(block, entry); };
   for (const UndoPosition end = committed_end_;;) {
     is_index_used_ = true;
-    if (!std::exchange(has_index_timer_, true)) context_.scope.get_tasks().spawn(release_idle_index(shared_from_this()));
+    if (!std::exchange(has_index_timer_, true))
+      context_.scope.get_tasks().spawn(release_idle_index(shared_from_this()));
     if (index_end_ >= end) co_return Status{};
     if (is_indexing_) {
       co_await changed_.wait(changed_.get_ticket());

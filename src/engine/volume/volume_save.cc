@@ -31,8 +31,8 @@ void VolumeState::add_undo_log(uint32_t log_id, std::vector<uint32_t> extents) {
   const auto allocate_log_extent = [this, log_id](bool may_expire) {
     return services_.allocate_log_extent(log_id, may_expire);
   };
-  UndoLogServices services{
-      context_, services_.sessions, lane_, services_.snapshot_index_bytes, enqueue_request, allocate_log_extent};
+  UndoLogServices services{context_,        services_.sessions, lane_, services_.snapshot_index_bytes,
+                           enqueue_request, allocate_log_extent};
   undo_logs_.push_back(std::make_shared<UndoLog>(std::move(services), log_id, std::move(extents)));
 }
 
@@ -72,7 +72,8 @@ Task<> VolumeState::wait_for_last_save() {
 
 Task<Status> VolumeState::wait_for_save(std::shared_ptr<WriteRequest> request, TimePoint deadline) {
   if (!request || request->state == WriteRequest::State::kCommitted) co_return Status{};
-  co_await wait_for_writes(request->finished, [&] { return request->is_finished(); }, deadline);
+  co_await wait_for_writes(
+      request->finished, [&] { return request->is_finished(); }, deadline);
   co_return request->state == WriteRequest::State::kCommitted ? Status() : context_.make_wait_error("the journal");
 }
 
@@ -152,7 +153,8 @@ Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBl
     }
     std::vector<uint64_t> unsaved_blocks;
     const uint64_t part_end = std::min(blocks.end, blocks.begin + kSavePartBlockCount);
-    for (uint64_t block = blocks.begin; (block = find_unsaved_block(*log, {block, part_end}, skipped_blocks)) < part_end;)
+    for (uint64_t block = blocks.begin;
+         (block = find_unsaved_block(*log, {block, part_end}, skipped_blocks)) < part_end;)
       unsaved_blocks.push_back(block++);
     Result<std::vector<OldBlock>> old_blocks = co_await read_old_blocks(std::move(unsaved_blocks), deadline);
     if (!old_blocks.ok()) co_return old_blocks.status();
@@ -201,7 +203,8 @@ Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uin
     if (!block.ok()) co_return block.status();
     old_blocks.push_back(*std::move(block));
   }
-  const auto lost_count = std::ranges::count(old_blocks, UndoKind::kLost, [](const OldBlock& old) { return old.key.kind; });
+  const auto lost_count =
+      std::ranges::count(old_blocks, UndoKind::kLost, [](const OldBlock& old) { return old.key.kind; });
   if (lost_count != 0) {
     context_.emit_event(EventSeverity::kWarning, "snapshot_block_lost",
                         "{} unreadable blocks of volume_id={} at offset={} length={} are overwritten, so they stay "
@@ -237,7 +240,8 @@ Task<Status> VolumeState::save_trimmed_blocks(WriteEntries::iterator entry, Time
   const auto result = std::make_shared<std::optional<Status>>();
   const auto finished = std::make_shared<Notifier>();
   context_.scope.get_tasks().spawn(prove_records(services_.checkpointer, result, finished));
-  co_await wait_for_writes(*finished, [&] { return result->has_value(); }, deadline);
+  co_await wait_for_writes(
+      *finished, [&] { return result->has_value(); }, deadline);
   co_return result->value_or(context_.make_wait_error("a checkpoint"));
 }
 

@@ -62,7 +62,8 @@ Task<Status> VolumeState::read_snapshot(SnapshotId snapshot, uint64_t offset, Mu
   const TimePoint deadline = get_deadline(get_time(), queue_duration);
   const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
   if (buffer.size() > max_length)
-    co_return make_error(ErrorCode::kInvalidArgument, "length={} exceeds max_request_size={}", buffer.size(), max_length);
+    co_return make_error(ErrorCode::kInvalidArgument, "length={} exceeds max_request_size={}", buffer.size(),
+                         max_length);
   Status status = check_snapshot(snapshot, offset, buffer.size());
   if (!status.ok()) co_return co_await confirm_snapshot(snapshot, status, deadline);
   const std::shared_ptr<UndoLog> log = *std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id);
@@ -85,7 +86,8 @@ Task<Status> VolumeState::read_snapshot_part(SnapshotId snapshot, uint64_t offse
   // The offset and the bytes of `buffer` that belong to the entries from `begin_index` to `end_index`.
   const auto get_part = [&](size_t begin_index, size_t end_index) {
     const uint64_t begin = std::max(offset, (first_block + begin_index) * kBlockSize);
-    return std::pair(begin, buffer.subspan(begin - offset, std::min(end, (first_block + end_index) * kBlockSize) - begin));
+    return std::pair(begin,
+                     buffer.subspan(begin - offset, std::min(end, (first_block + end_index) * kBlockSize) - begin));
   };
   std::vector<std::optional<UndoEntry>> entries(divide_rounding_up(end, kBlockSize) - first_block);
   const auto count_entries = [&] { return std::ranges::count_if(entries, &std::optional<UndoEntry>::has_value); };

@@ -175,16 +175,28 @@ Task<> VolumeState::wait_for_earlier_reads() {
 
 Task<Result<std::vector<AllocationRun>>> VolumeState::get_allocation(uint64_t offset, uint64_t length) {
   if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
+  std::vector<AllocationRun> runs = list_allocation_runs(
+      offset, length, [this](uint64_t block) { return extent_map_.find_block(block).may_hold_data(); });
+  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(context_.get_io_deadline()));
+  co_return runs;
+}
+
+std::vector<AllocationRun> VolumeState::list_allocation_runs(
+    uint64_t offset, uint64_t length, absl::FunctionRef<bool(uint64_t block)> is_allocated) const {
   const uint64_t extent_size = context_.layout.get_extent_size();
   std::vector<AllocationRun> runs;
   for (const uint64_t end = offset + length; offset < end;) {
-    const bool is_allocated = extent_map_.find_block(offset / kBlockSize).may_hold_data();
-    if (runs.empty() || runs.back().is_allocated != is_allocated) runs.push_back({0, is_allocated});
+    const bool is_run_allocated = is_allocated(offset / kBlockSize);
+    if (runs.empty() || runs.back().is_allocated != is_run_allocated) runs.push_back({0, is_run_allocated});
     const uint64_t run_end = std::min(end, (offset / extent_size + 1) * extent_size);
     runs.back().length += run_end - std::exchange(offset, run_end);
   }
-  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(context_.get_io_deadline()));
-  co_return runs;
+  return runs;
+}
+
+// The only free extents may be released ones, whose zeroing waits for earlier reads and the catalog's destage.
+bool VolumeState::is_allocation_blocked(TimePoint deadline) const {
+  return are_writes_blocked() || (get_time() >= deadline && lane_.has_blocked_row());
 }
 
 Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadline, bool is_shared_only) {
@@ -197,8 +209,7 @@ Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadlin
     }
     return index;
   };
-  // The only free extents may be released ones, whose zeroing waits for earlier reads and the catalog's destage.
-  const auto is_blocked = [&] { return are_writes_blocked() || (get_time() >= deadline && lane_.has_blocked_row()); };
+  const auto is_blocked = [&] { return is_allocation_blocked(deadline); };
   do {
     // The caller's entry keeps further releases off these extents.
     for (const State pending_state : {State::kReleasing, State::kAllocating}) {
@@ -229,6 +240,7 @@ Task<> VolumeState::allocate_extent(uint32_t volume_extent) {
 Task<> VolumeState::retire_volume() {
   is_retired_ = true;
   co_await changed_.wait_until([this] { return entries_.empty() && map_change_count_ == 0; });
+  co_await wait_for_last_save();
 }
 
 }  // namespace ecvol

@@ -11,6 +11,8 @@
 #include "engine/volume/extent_map.h"
 #include "engine/volume/overdue_writes.h"
 #include "engine/volume/stored_trim.h"
+#include "engine/volume/undo_log.h"
+#include "engine/volume/undo_log_ids.h"
 #include "engine/volume/volume.h"
 #include "engine/volume/zeroed_extents.h"
 #include "engine/volume/zeroing_queue.h"
@@ -32,6 +34,11 @@ struct WriteOrder {
   uint64_t part = 0;
 };
 
+struct SnapshotId {
+  uint32_t log_id = 0;
+  uint64_t size = 0;  // Of the volume at the cut.
+};
+
 // What all volumes share.
 struct VolumeServices {
   Context& context;
@@ -43,6 +50,9 @@ struct VolumeServices {
   std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
   // Commits the volume's trim in progress (V8). Fails if the scope stops or the volume table is full.
   std::function<Task<bool>(uint32_t volume_id, StoredTrim trim)> store_trim;
+  // As UndoLogServices::allocate_extent.
+  std::function<Task<Result<uint32_t>>(uint32_t log_id, bool may_expire)> allocate_log_extent;
+  std::atomic<uint64_t> snapshot_index_bytes = 0;
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
   std::atomic<bool> is_map_complete = true;
   std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
@@ -84,14 +94,30 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Starts no further release of extents. Returns when no write or change of the map is in progress, failed writes
   // included.
   Task<> retire_volume();
-  // Returns when the reads have ended that may hold the address of an extent that was released before the call.
-  Task<> wait_for_earlier_reads();
+  // Returns when the reads and saves have ended that may hold the address of an extent that was released, or whose log
+  // was dropped, before the call.
+  Task<> wait_for_extent_users();
   // Returns when the array has all of the volume's blocks, and the tails have passed their records. Unless a tenant
   // writes again, the extent map stays as it is.
   Task<Status> wait_until_destaged(TimePoint deadline);
   // Copies shared blocks into the clone until `end_time`, and returns the bytes of the template that remain. With 0, no
   // read uses the template any more.
   Task<Result<uint64_t>> copy_template_blocks(TimePoint end_time);
+
+  // Before the first request.
+  void load_undo_logs(UndoLogIds ids, const std::map<uint32_t, std::vector<uint32_t>>& extents_by_log);
+  // Drops the logs that are no longer listed.
+  void set_undo_logs(UndoLogIds ids);
+  // A cut has three steps. The first holds trims back and waits for the one in progress, the second starts the log and
+  // holds all writes back, and the third releases both. The third also follows an error of the first.
+  Task<Status> prepare_cut(TimePoint deadline);
+  void cut_volume(uint32_t log_id, uint32_t first_extent);
+  void end_cut();
+  // Returns when the writes that were queued at the last cut have committed, or can no longer commit.
+  Task<> wait_for_writes_before_cut();
+  Task<Status> read_snapshot(SnapshotId snapshot, uint64_t offset, MutableBytes buffer, Duration queue_duration);
+  Task<Result<std::vector<AllocationRun>>> get_snapshot_allocation(SnapshotId snapshot, uint64_t offset,
+                                                                   uint64_t length);
 
  private:
   // Both of the last two compare blocks without a keyed entry with their parity (K9).
@@ -127,6 +153,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     bool is_overwritten = false;                    // A data write overlapped it, and may have committed later.
     bool is_queued = false;
     bool is_failed = false;
+    bool precedes_cut = false;  // It was queued at the last cut.
   };
   using WriteEntries = std::list<WriteEntry>;
   using WriteIndex = RangeIndex<VolumeBlockRange, WriteOrder, WriteEntry*>;
@@ -144,6 +171,11 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   }
   Task<Status> wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline);
   Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, ReadMode mode = ReadMode::kTenant);
+
+  Task<> wait_for_earlier_reads();
+  // `is_allocated` gets a block, and answers for its extent.
+  std::vector<AllocationRun> list_allocation_runs(uint64_t offset, uint64_t length,
+                                                  absl::FunctionRef<bool(uint64_t block)> is_allocated) const;
 
   // The write is ordered before the entry at `position`.
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
@@ -163,6 +195,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // With `is_shared_only`, leaves the extents unmapped that have no shared block.
   Task<Status> map_extents(VolumeBlockRange blocks, TimePoint deadline, bool is_shared_only = false);
   Task<> allocate_extent(uint32_t volume_extent);
+  bool is_allocation_blocked(TimePoint deadline) const;
   Task<Result<std::vector<BlockWrite>>> build_writes(uint64_t offset, uint64_t length, WriteSource source,
                                                      TimePoint deadline);
   Task<Result<std::vector<BlockWrite>>> build_template_copies(VolumeBlockRange blocks, TimePoint deadline);
@@ -213,6 +246,33 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Reads the blocks that are not known to be zero, until one is not or until `end_time`.
   Task<> scan_extent(uint64_t volume_extent, TimePoint end_time);
 
+  // volume_save.cc.
+  void add_undo_log(uint32_t log_id, std::vector<uint32_t> extents);
+  Task<> wait_for_last_save();
+  Task<Status> wait_for_save(std::shared_ptr<WriteRequest> request, TimePoint deadline);
+  // The first of `blocks` that a write has to save, or their end.
+  uint64_t find_unsaved_block(const UndoLog& log, VolumeBlockRange blocks, VolumeBlockRange skipped_blocks) const;
+  // Until the caller's next suspension, each block of the entry has a queued key in the newest log, and no cut holds
+  // the volume (N1). Postpones `deadline` after it has waited for an unreadable block.
+  Task<Status> save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks, TimePoint& deadline);
+  // Also waits until a checkpoint has proved the keys.
+  Task<Status> save_trimmed_blocks(WriteEntries::iterator entry, TimePoint& deadline);
+  // `blocks` ascend.
+  Task<Result<std::vector<OldBlock>>> read_old_blocks(std::vector<uint64_t> blocks, TimePoint& deadline);
+  Task<Result<OldBlock>> read_old_block(uint64_t block, TimePoint deadline);
+  // Ends early if the log is sealed or dropped.
+  Task<Status> append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, TimePoint deadline);
+
+  // volume_snapshot_read.cc.
+  Status check_snapshot(SnapshotId snapshot, uint64_t offset, uint64_t length) const;
+  Task<Status> confirm_snapshot(SnapshotId snapshot, Status status, TimePoint deadline);
+  Task<Status> visit_undo_indexes(SnapshotId snapshot, absl::FunctionRef<bool(const UndoIndex&)> visitor,
+                                  TimePoint deadline);
+  // Sets those of `entries` that are empty and have a key. They stand for the blocks from `first_block` on.
+  Task<Status> find_undo_entries(SnapshotId snapshot, uint64_t first_block, std::span<std::optional<UndoEntry>> entries,
+                                 TimePoint deadline);
+  Task<Status> read_snapshot_part(SnapshotId snapshot, uint64_t offset, MutableBytes buffer, TimePoint deadline);
+
   VolumeServices& services_;
   Context& context_;
   Lane& lane_;
@@ -230,6 +290,13 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::list<size_t> read_counts_{0};
   uint64_t first_read_epoch_ = 0;
   WriteStream stream_;
+  std::vector<std::shared_ptr<UndoLog>> undo_logs_;     // Oldest first.
+  std::vector<std::shared_ptr<UndoLog>> dropped_logs_;  // Their extents may still be in use.
+  UndoLogIds log_ids_;
+  std::shared_ptr<WriteRequest> last_save_;  // The last request of a log in `stream_`.
+  uint64_t cut_count_ = 0;
+  bool is_cut_prepared_ = false;
+  bool is_held_ = false;  // By a cut.
   OverdueWrites overdue_writes_;
   WriteEntries entries_;  // In arrival order.
   WriteIndex entry_index_;

@@ -107,9 +107,13 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
     if (!old_entries.ok()) co_return old_entries.status();
     if (context_.options.stores_trim_entries) range.old_entries = *old_entries;
   }
-  // The catalog stores one trim for each volume, so an undecided one blocks this one at any offset.
-  if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_; }, deadline, {0, UINT64_MAX}))
-    co_return context_.make_wait_error("an earlier trim");
+  for (std::optional<uint64_t> cut_count; std::exchange(cut_count, cut_count_) != cut_count_;) {
+    if (!undo_logs_.empty()) ECVOL_CO_RETURN_IF_ERROR(co_await save_trimmed_blocks(entry, deadline));
+    // The catalog stores one trim for each volume, so an undecided one blocks this one at any offset.
+    if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_ && !is_cut_prepared_; }, deadline,
+                                  {0, UINT64_MAX}))
+      co_return context_.make_wait_error("an earlier trim");
+  }
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
 
@@ -288,7 +292,8 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
 }
 
 Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint deadline) {
-  if (!co_await wait_for_writes(ticket.changed, [&] { return ticket.has_turn(); }, deadline))
+  if (!co_await wait_for_writes(
+          ticket.changed, [&] { return ticket.has_turn(); }, deadline))
     co_return context_.make_wait_error("earlier zero writes");
   // Zeros count as dirty data, and leave most of that budget to the writes.
   const TimePoint admission_time = get_time() + context_.timeouts.zero_admission_timeout;
