@@ -50,7 +50,7 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
     Status result_;
   };
 
-  // `volume` is NAME@IDENTITY.
+  // `volume` is NAME@IDENTITY[/SNAPSHOT@NONCE].
   ForwardedVolume(Controllers& controllers, std::string volume, std::string attachment_id)
       : controllers_(controllers), volume_(std::move(volume)), attachment_id_(std::move(attachment_id)) {}
 

@@ -10,16 +10,18 @@
 namespace ecvol::agent {
 namespace {
 
-// The handle of NBD_OPT_INFO has no attachment, and gets no requests.
+// A snapshot has no attachment. The handle of NBD_OPT_INFO has no `volume` either, and gets no requests.
 class LocalExport final : public NbdExport {
  public:
-  LocalExport(AttachmentTable& table, Attachment* attachment, nbd::NegotiatedExport description)
-      : table_(table), attachment_(attachment), description_(std::move(description)) {}
+  LocalExport(AttachmentTable& table, nbd::NegotiatedExport description, std::shared_ptr<ForwardedVolume> volume = {},
+              Attachment* attachment = nullptr)
+      : table_(table), attachment_(attachment), volume_(std::move(volume)), description_(std::move(description)) {}
   ~LocalExport() override {
     if (attachment_ != nullptr) table_.release_attachment(*attachment_);
   }
 
   uint64_t get_size() const override { return description_.size; }
+  std::string get_description() const override { return description_.description; }
   Executor& get_executor() const override { return Executor::get_current(); }
   NbdExportProperties get_properties() const override {
     return {.is_read_only = (description_.flags & nbd::kFlagReadOnly) != 0,
@@ -28,12 +30,12 @@ class LocalExport final : public NbdExport {
 
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& transport) override {
     client_.poll_closed = [&transport] { return transport.poll_peer_closed(); };
-    attachment_->volume->add_client(client_);
+    volume_->add_client(client_);
     return nullptr;
   }
   void handle_close(NbdCloseCause cause) override {
-    attachment_->volume->remove_client(client_);
-    attachment_->use.record_close(cause == NbdCloseCause::kDisconnectCommand);
+    volume_->remove_client(client_);
+    if (attachment_ != nullptr) attachment_->use.record_close(cause == NbdCloseCause::kDisconnectCommand);
   }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
@@ -65,7 +67,7 @@ class LocalExport final : public NbdExport {
   Task<Status> forward_request(NbdCommand command, uint64_t offset, uint32_t length, iovec buffer = {},
                                bool force_unit_access = false,
                                std::vector<nbd::BlockDescriptor>* descriptors = nullptr) {
-    ForwardedVolume::Request request(*attachment_->volume, client_);
+    ForwardedVolume::Request request(*volume_, client_);
     request.command = command;
     request.offset = offset;
     request.length = length;
@@ -77,6 +79,7 @@ class LocalExport final : public NbdExport {
 
   AttachmentTable& table_;
   Attachment* const attachment_;
+  const std::shared_ptr<ForwardedVolume> volume_;
   const nbd::NegotiatedExport description_;
   LocalClient client_;
 };
@@ -93,16 +96,21 @@ Task<Result<std::shared_ptr<NbdExport>>> LocalExportProvider::open_export(NbdOpe
     co_return make_error(ErrorCode::kInvalidArgument, "the agent takes no label; open '{0}', or '{0}+{1}' to read",
                          volume, nbd::kReadOnlyAttachmentId);
   }
-  if (request.is_query) {
+  if (request.is_query || !name->snapshot_name.empty()) {
     Result<nbd::NegotiatedExport> description =
         co_await controllers_.query_export({.volume = volume, .deadline = deadline}, request.name);
     if (!description.ok()) co_return description.status();
-    co_return std::make_shared<LocalExport>(attachments_, nullptr, *std::move(description));
+    if (request.is_query) co_return std::make_shared<LocalExport>(attachments_, *std::move(description));
+    // The description is the export name with the identity and the nonce, so no reconnection reaches other content.
+    const auto snapshot = std::make_shared<ForwardedVolume>(controllers_, description->description,
+                                                            std::string(nbd::kReadOnlyAttachmentId));
+    co_return std::make_shared<LocalExport>(attachments_, *std::move(description), snapshot);
   }
   const Result<Attachment*> attachment = co_await attachments_.acquire_attachment(volume, is_read_only, deadline);
   if (!attachment.ok()) co_return attachment.status();
   Result<nbd::NegotiatedExport> description = co_await (*attachment)->volume->renew_connection(deadline);
-  if (description.ok()) co_return std::make_shared<LocalExport>(attachments_, *attachment, *std::move(description));
+  if (description.ok())
+    co_return std::make_shared<LocalExport>(attachments_, *std::move(description), (*attachment)->volume, *attachment);
   attachments_.release_attachment(**attachment);
   co_return description.status();
 }

@@ -181,6 +181,7 @@ Task<Result<AttachmentEntries>> run_agent_request(ExportProvider& provider, NbdC
     co_return make_error(ErrorCode::kInvalidArgument, "ecvol-agent chooses the attachment; remove '+{}' from the name",
                          export_name->attachment_id);
   }
+  if (!export_name->snapshot_name.empty()) co_return absl::InvalidArgumentError("a snapshot has no attachments");
   if (request.operation == nbd::AttachmentOperation::kAttach)
     co_return co_await attach_process(provider, std::move(client), *export_name, std::move(request));
   const Status status = co_await detach_process(provider, std::move(client), *export_name, std::move(request));

@@ -109,6 +109,7 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
   std::string client_name = format_client_name(client, export_name.attachment_id);
   if (is_plain_name(export_name, identity_)) ECVOL_RETURN_IF_ERROR(check_name_use(info_, client_name));
   properties->is_read_only |= export_name.attachment_id == nbd::kReadOnlyAttachmentId;
+  if (!export_name.snapshot_name.empty()) properties->is_read_only = properties->supports_multiple_connections = true;
   // An attachment has one connection.
   if (!export_name.attachment_id.empty()) properties->supports_multiple_connections = properties->is_read_only;
   auto grant = grants_.emplace_back(std::make_shared<AccessGrant>());

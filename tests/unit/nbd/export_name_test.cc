@@ -15,6 +15,16 @@ TEST(ExportNameTest, EachFormRoundTrips) {
   }
 }
 
+TEST(ExportNameTest, EachFormOfASnapshotRoundTrips) {
+  for (const std::string text : {"db/monday", "db@set:1/monday+ro", "db/monday@0000000000000000"})
+    EXPECT_EQ(format_export_name(parse_export_name(text).value()), text);
+  const ExportName parsed = parse_export_name("db@set:1/monday@FF0000000000002a+ro").value();
+  EXPECT_EQ(std::tie(parsed.name, parsed.identity, parsed.snapshot_name, parsed.snapshot_nonce, parsed.attachment_id),
+            std::tuple("db", "set:1", "monday", 0xff0000000000002aU, "ro"));
+  for (const std::string text : {"db/", "db/@0000000000000001", "db/a@", "db/a@1", "db/a@-000000000000001", "db/a+vm1"})
+    EXPECT_TRUE(absl::IsInvalidArgument(parse_export_name(text).status())) << text;
+}
+
 TEST(ExportNameTest, MalformedPartsAreRefused) {
   for (const std::string text : {"db+", "db+vm1+start", "db+a@set:1", "db@other", "db@", "db+a b"})
     EXPECT_TRUE(absl::IsInvalidArgument(parse_export_name(text).status())) << text;
