@@ -6,6 +6,7 @@
 #include "cli/fleet_command.h"
 #include "cli/offline_command.h"
 #include "cli/rebuild_command.h"
+#include "cli/snapshot_command.h"
 #include "cli/status_command.h"
 #include "cli/volume_command.h"
 
@@ -24,6 +25,7 @@ int run_application(int argument_count, char** arguments, const std::string& ver
   // Each cli/<topic>_command.h declares one `void add_<topic>_commands(CLI::App&, CommandContext&)`.
   add_status_commands(app, context);
   add_volume_commands(app, context);
+  add_snapshot_commands(app, context);
   add_disk_commands(app, context);
   add_rebuild_commands(app, context);
   add_controller_commands(app, context);

@@ -73,6 +73,11 @@ std::string format_volume(const Json& volume) {
   if (volume.at("is_template"))
     rows.push_back({"template:", "frozen, with " + format_count(volume.at("clone_count"), "clone")});
   if (!volume.at("template").is_null()) rows.push_back({"clone of:", volume.at("template")});
+  if (volume.at("snapshot_count") != 0 || volume.at("snapshot_reserve_bytes") != 0) {
+    rows.push_back({"snapshots:", fmt::format("{} in {}, {} reserved", volume.at("snapshot_count").dump(),
+                                              format_size(volume.at("snapshot_bytes")),
+                                              format_size(volume.at("snapshot_reserve_bytes")))});
+  }
   for (const Json& identity : volume.at("identities")) {
     rows.push_back(
         {"identity:", identity.at("name").get<std::string>() + (identity.at("is_read_only") ? " (read-only)" : "")});
@@ -317,6 +322,9 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       add_change_command({"set", "Store limits and access rules with a volume", "ecvol volume set db --max-iops 5000"},
                          "Changed the settings of volume {name}.");
   add_setting_options(set, arguments);
+  add_size_option(
+      set, "--snapshot-reserve", [=](uint64_t size) { (*arguments)["snapshot_reserve_bytes"] = size; },
+      "Set space aside, within which none of the volume's snapshots expires");
   set.add_flag_callback(
       "--reset", [=] { (*arguments)["reset"] = true; },
       "First remove the stored settings, so that the configuration's rules apply");
@@ -344,7 +352,8 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
                               "vm-hosts.md has the steps for a running guest."));
   add_change_command(
       {"delete", "Delete a volume that no client has open or attached, and its data", "ecvol volume delete db"},
-      "Deleted volume {name}.");
+      "Deleted volume {name}.")
+      .add_flag_callback("--with-snapshots", [=] { (*arguments)["with_snapshots"] = true; }, "Delete its snapshots too");
   add_request_option<std::string>(
       add_change_command({"rename", "Rename a volume, also while it is open", "ecvol volume rename db db-old"},
                          "Renamed volume {name} to {new_name}."),

@@ -71,6 +71,9 @@ Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
                    {"is_template", volume.attributes.contains(kTemplateAttribute)},
                    {"template", volume.template_name.empty() ? Json() : Json(volume.template_name)},
                    {"clone_count", volume.clone_count},
+                   {"snapshot_count", volume.snapshots.size()},
+                   {"snapshot_bytes", volume.snapshot_bytes},
+                   {"snapshot_reserve_bytes", volume.snapshot_reserve_bytes},
                    {"is_read_only", policy.is_read_only},
                    {"is_single_writer", policy.is_single_writer},
                    {"max_iops", policy.limits.max_iops},
@@ -98,8 +101,9 @@ Json describe_statistics(const ExportedVolume& volume) {
 }
 
 Task<Status> set_volume(ExportProvider& provider, Controller& controller, std::string name, VolumeAttributes settings,
-                        bool is_reset) {
-  if (settings.empty() && !is_reset) {
+                        bool is_reset, std::optional<uint64_t> snapshot_reserve) {
+  if (snapshot_reserve) ECVOL_CO_RETURN_IF_ERROR(co_await controller.set_snapshot_reserve(name, *snapshot_reserve));
+  if (settings.empty() && !is_reset && !snapshot_reserve) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "no setting is given for volume {}; `ecvol volume show` prints the current ones", name);
   }
@@ -165,9 +169,12 @@ void AdminApi::add_client_operations() {
     return documents;
   };
   operations_["volume/set"] = [this, &provider](RequestArguments& arguments) {
+    std::optional<uint64_t> snapshot_reserve;
+    if (arguments.has_value("snapshot_reserve_bytes"))
+      snapshot_reserve = arguments.read_value<uint64_t>("snapshot_reserve_bytes");
     return run_change(arguments,
                       set_volume(provider, controller_, arguments.read_value<std::string>("name"),
-                                 read_volume_settings(arguments), arguments.read_value<bool>("reset", false)));
+                                 read_volume_settings(arguments), arguments.read_value<bool>("reset", false), snapshot_reserve));
   };
   operations_["volume/readmit"] = [this, &provider](RequestArguments& arguments) {
     return run_change(arguments, readmit_client(provider, arguments.read_value<std::string>("name"),
@@ -197,6 +204,7 @@ Result<Json> AdminApi::show_volume(RequestArguments& arguments) {
   }
   Json document = describe_volume(*access, *volume);
   document.update({{"stored_settings", stored_settings},
+                   {"snapshots", describe_snapshots(*volume)},
                    {"name_holders", list_name_holders(volume->attributes)},
                    {"former_name_holders", volume->former_name_holders},
                    {"listen_address", format_address(dependencies_.nbd_address)},

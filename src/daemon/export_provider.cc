@@ -55,12 +55,33 @@ Task<Result<ExportProvider::ClientVolume>> ExportProvider::find_client_volume(Nb
   co_return ClientVolume{store_info(*info), *info, *properties};
 }
 
+// Only a client of the volume learns which snapshots exist.
+Task<Result<std::shared_ptr<Volume>>> ExportProvider::open_snapshot(NbdClientInfo client, ExportName& export_name) {
+  const Result<ClientVolume> volume = co_await find_client_volume(std::move(client), export_name);
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  const VolumeInfo& info = volume->info;
+  const auto snapshot = std::ranges::find(info.snapshots, export_name.snapshot_name, &SnapshotInfo::name);
+  if (snapshot == info.snapshots.end() || export_name.snapshot_nonce.value_or(snapshot->nonce) != snapshot->nonce)
+    co_return make_error(ErrorCode::kNotFound, "snapshot '{:.400}' does not exist", format_export_name(export_name));
+  export_name = {info.name, info.identity, "", snapshot->name, snapshot->nonce};
+  co_return co_await services_.controller.open_snapshot(info.identity, snapshot->name, snapshot->nonce);
+}
+
 Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenRequest request) {
   const Result<ExportName> export_name = parse_export_name(request.name);
   ECVOL_CO_RETURN_IF_ERROR(export_name.status());
-  Result<std::shared_ptr<Volume>> volume = co_await services_.controller.open_volume(get_volume_selector(*export_name));
-  if (!volume.ok()) co_return hide_error(volume.status(), request.client, *export_name);
-  Result<std::shared_ptr<ExportedVolume>> exported_volume = co_await read_volume((*volume)->get_identity());
+  const bool is_snapshot = !export_name->snapshot_name.empty();
+  ExportName full_name = *export_name;
+  Result<std::shared_ptr<Volume>> volume;
+  if (is_snapshot) {
+    volume = co_await open_snapshot(request.client, full_name);
+    ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  } else {
+    volume = co_await services_.controller.open_volume(get_volume_selector(*export_name));
+    if (!volume.ok()) co_return hide_error(volume.status(), request.client, *export_name);
+    full_name.identity = (*volume)->get_identity();
+  }
+  Result<std::shared_ptr<ExportedVolume>> exported_volume = co_await read_volume(full_name.identity);
   ECVOL_CO_RETURN_IF_ERROR(exported_volume.status());
   Executor& executor = (*volume)->get_executor();
   Result<std::shared_ptr<AccessGrant>> grant = (*exported_volume)->add_grant(request.client, *export_name);
@@ -68,7 +89,10 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];
   if (!pools) pools = std::make_shared<ExecutorAdmission>();
   ExportedVolume::RequestPath request_path = (*exported_volume)->get_request_path(executor, pools);
-  auto volume_export = std::make_shared<VolumeExport>(*volume, *exported_volume, *grant, std::move(request_path));
+  // No write changes a snapshot, so its reads wait for none.
+  if (is_snapshot) request_path.order = nullptr;
+  auto volume_export = std::make_shared<VolumeExport>(*volume, *exported_volume, *grant, std::move(request_path),
+                                                      is_snapshot ? format_export_name(full_name) : "");
   if (!request.is_query)
     ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->open_grant(*grant, *export_name, *std::move(volume)));
   co_return volume_export;

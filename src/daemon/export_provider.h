@@ -48,6 +48,8 @@ class ExportProvider final : public NbdExportProvider {
   Status hide_error(const Status& error, const NbdClientInfo& client, const ExportName& export_name) const;
   // These run on the control executor.
   Task<Result<std::shared_ptr<NbdExport>>> grant_access(NbdOpenRequest request);
+  // Completes `export_name` with the identity and the nonce.
+  Task<Result<std::shared_ptr<Volume>>> open_snapshot(NbdClientInfo client, ExportName& export_name);
   Task<Result<std::shared_ptr<ExportedVolume>>> read_volume(std::string name_or_identity);
   Task<Status> read_volumes();
   std::shared_ptr<ExportedVolume> store_info(VolumeInfo info);

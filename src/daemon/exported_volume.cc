@@ -45,6 +45,11 @@ uint64_t ExportedVolume::get_size() const {
   return info_.size_bytes;
 }
 
+uint64_t ExportedVolume::get_snapshot_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return info_.snapshot_bytes;
+}
+
 size_t ExportedVolume::count_connections() const {
   const std::lock_guard lock(mutex_);
   return grants_.size();

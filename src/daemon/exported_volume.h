@@ -57,6 +57,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   const std::string& get_identity() const { return identity_; }
   std::string get_name() const;
   uint64_t get_size() const;
+  uint64_t get_snapshot_bytes() const;
   const VolumeStatistics& get_statistics() const { return *statistics_; }
   VolumeAccess& get_access() const { return *access_; }
   size_t count_connections() const;

@@ -83,6 +83,9 @@ void add_set_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   metrics.add_scalar("set_volumes", "Volumes in the set.", status.volume_count);
   metrics.add_scalar("set_templates", "Volumes that are frozen.", status.template_count);
   metrics.add_scalar("set_clones", "Volumes that depend on a template.", status.clone_count);
+  metrics.add_scalar("set_snapshots", "Snapshots that can be read.", status.snapshot_count);
+  metrics.add_scalar("set_expired_snapshots", "Snapshots that were given up.", status.expired_snapshot_count);
+  metrics.add_scalar("set_snapshot_bytes", "Space that snapshots take.", status.snapshot_bytes);
   metrics.add_scalar("set_catalog_damaged", "1 if the catalog is damaged beyond repair.", status.is_catalog_damaged);
   metrics.add_scalar("set_duplicate_disks", "Attached copies of members.", status.duplicate_disks.size());
   metrics.add_scalar("set_bad_blocks", "Blocks that read as an error.",
@@ -227,6 +230,8 @@ void add_volume_metrics(MetricSnapshot& metrics, const std::vector<std::shared_p
   }
   metrics.add_family("volume_size_bytes", "Size of the volume.");
   for (const auto& [name, volume] : volumes) metrics.add_sample(volume->get_size(), {{"volume", name}});
+  metrics.add_family("volume_snapshot_bytes", "Space that the volume's snapshots take.");
+  for (const auto& [name, volume] : volumes) metrics.add_sample(volume->get_snapshot_bytes(), {{"volume", name}});
   metrics.add_family("volume_connections", "Client connections.");
   for (const auto& [name, volume] : volumes) metrics.add_sample(volume->count_connections(), {{"volume", name}});
   metrics.add_family("volume_attachments", "Stored attachments.");

@@ -1,4 +1,4 @@
-// One NBD connection's use of a volume.
+// One NBD connection's use of a volume, or of one of its snapshots.
 #pragma once
 
 #include "daemon/exported_volume.h"
@@ -9,17 +9,19 @@ namespace ecvol {
 class VolumeExport final : public NbdExport {
  public:
   VolumeExport(std::shared_ptr<Volume> volume, std::shared_ptr<ExportedVolume> exported_volume,
-               std::shared_ptr<AccessGrant> grant, ExportedVolume::RequestPath request_path)
+               std::shared_ptr<AccessGrant> grant, ExportedVolume::RequestPath request_path, std::string description = {})
       : volume_(std::move(volume)),
         exported_volume_(std::move(exported_volume)),
         grant_(std::move(grant)),
-        request_path_(std::move(request_path)) {}
+        request_path_(std::move(request_path)),
+        description_(std::move(description)) {}
   ~VolumeExport() override { exported_volume_->remove_grant(grant_, close_cause_, volume_); }
 
   uint64_t get_size() const override { return volume_->get_size(); }
   Executor& get_executor() const override { return volume_->get_executor(); }
   NbdExportProperties get_properties() const override { return grant_->properties; }
-  std::optional<std::string> get_canonical_name() const override { return volume_->get_identity(); }
+  std::optional<std::string> get_canonical_name() const override { return exported_volume_->get_identity(); }
+  std::string get_description() const override { return description_; }
   bool is_revoked() const override { return grant_->access->is_closed(); }
 
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) override { return request_path_.order; }
@@ -48,6 +50,7 @@ class VolumeExport final : public NbdExport {
   const std::shared_ptr<ExportedVolume> exported_volume_;
   const std::shared_ptr<AccessGrant> grant_;
   const ExportedVolume::RequestPath request_path_;
+  const std::string description_;  // A snapshot's export name with its identity and its nonce.
   ReadScheduler& read_scheduler_ = request_path_.admission->get_read_scheduler();
   std::optional<NbdCloseCause> close_cause_;
   Duration queue_duration_{};  // Of the request that starts next.

@@ -16,7 +16,6 @@ namespace ecvol {
 namespace {
 
 constexpr Duration kStatusTimeout = 5min;
-constexpr double kVolumeCoverage = 0.9;
 
 Status make_file_error(std::string_view operation, const std::filesystem::path& path) {
   return make_system_error(ErrorCode::kInternal, errno, fmt::format("cannot {} {}", operation, path.string()));
@@ -194,7 +193,9 @@ Result<double> BenchmarkSet::read_store_fraction(uint32_t member_index) const {
 Result<uint64_t> BenchmarkSet::count_decoded_bytes() const {
   const Result<std::vector<VolumeInfo>> volumes = get_admin().list_volumes();
   if (!volumes.ok()) return volumes.status();
-  uint64_t byte_count = 0;
+  const Result<SetStatus> status = get_admin().get_status();
+  if (!status.ok()) return status.status();
+  uint64_t byte_count = status->snapshot_bytes;
   for (const VolumeInfo& volume : *volumes) byte_count += std::min(volume.allocated_bytes, volume.size_bytes);
   return byte_count / kDataDiskCount;
 }
@@ -266,7 +267,7 @@ Status BenchmarkSet::create_volumes() const {
   if (!status.ok()) return status.status();
   const uint64_t covered_bytes =
       setup_.compact ? status->free_bytes
-                     : static_cast<uint64_t>(kVolumeCoverage * static_cast<double>(status->capacity_bytes)) + 1;
+                     : static_cast<uint64_t>(setup_.volume_coverage * static_cast<double>(status->capacity_bytes)) + 1;
   const uint64_t extent_count =
       std::max<uint64_t>(divide_rounding_up(covered_bytes, status->extent_bytes), setup_.volume_count);
   if (extent_count * status->extent_bytes > status->free_bytes) {

@@ -91,6 +91,7 @@ Result<Measurement> measure_overload(const ScenarioContext& context);
 
 // variant_scenarios.cc
 Result<Measurement> measure_uncached_rebuild(const ScenarioContext& context);
+Result<Measurement> measure_snapshots(const ScenarioContext& context);
 Result<Measurement> measure_small_machine(const ScenarioContext& context);
 Result<Measurement> measure_sata_disks(const ScenarioContext& context);
 Result<Measurement> measure_slow_link(const ScenarioContext& context);

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kSmallMachineCpuCount = 8;
 constexpr uint32_t kCapacityRequestCount = 600;  // Outstanding, over all volumes.
 constexpr double kLocalRequestsPerSecond = 40'000;
+// Leaves space for a copy of every block.
+constexpr double kSnapshotVolumeCoverage = 0.4;
 
 using MeasureFunction = std::function<Result<Measurement>(const ScenarioContext&)>;
 
@@ -91,7 +93,57 @@ Result<Measurement> measure_tls_reader(const std::filesystem::path& psk_path, co
   return measurement;
 }
 
+// Returns the request's duration in seconds.
+Result<double> time_request(const BenchmarkSet& set, const std::string& operation, const Json& arguments) {
+  const TimePoint start_time = get_steady_time();
+  ECVOL_RETURN_IF_ERROR(set.get_admin().send_request(operation, arguments).status());
+  return to_seconds(get_steady_time() - start_time);
+}
+
+// Runs the main job without snapshots, and again just after a snapshot of every volume.
+Result<Measurement> compare_snapshot_job(const ScenarioContext& context) {
+  BenchmarkSet& set = *context.set;
+  const auto run_main_job = [&] {
+    return measure_rebuild(set, {context.setup.make_main_load(context.pattern)}, context.setup.healthy_duration,
+                           context.setup.cycle_duration);
+  };
+  const Result<Measurement> baseline = run_main_job();
+  if (!baseline.ok()) return baseline.status();
+  ECVOL_RETURN_IF_ERROR(set.wait_until_idle());
+  const Result<double> group_seconds = time_request(set, "snapshot/create", {{"name", "all"}, {"all", true}});
+  if (!group_seconds.ok()) return group_seconds.status();
+  Result<Measurement> measurement = run_main_job();
+  if (!measurement.ok()) return measurement;
+  const Result<SetStatus> status = set.get_admin().get_status();
+  if (!status.ok()) return status.status();
+  const Result<double> single_seconds =
+      time_request(set, "snapshot/create", {{"name", "one"}, {"volumes", make_volume_name(0)}});
+  if (!single_seconds.ok()) return single_seconds.status();
+  const Result<double> deletion_seconds = time_request(set, "snapshot/delete", {{"name", "all"}, {"group", true}});
+  if (!deletion_seconds.ok()) return deletion_seconds.status();
+
+  const auto add_ratio = [&](const std::string& name, std::optional<Target> target) {
+    measurement->add_result(name + "_over_baseline", measurement->get_value(name) / baseline->get_value(name), target);
+    measurement->add_detail("baseline_" + name, baseline->get_value(name));
+  };
+  add_ratio(std::string(kHeadlineMetricName), require_at_least(0.7));
+  add_ratio("write_p99_ms", require_at_most(1.2));
+  for (const char* name : {"healthy_write_p99_ms", "writes_per_second", "request_cpu_us"}) add_ratio(name, {});
+  measurement->add_result("create_all_seconds", *group_seconds, require_at_most(1));
+  measurement->add_result("create_one_seconds", *single_seconds, require_at_most(0.3));
+  measurement->add_result("delete_all_seconds", *deletion_seconds);
+  measurement->add_result("expired_snapshot_count", status->expired_snapshot_count, require_at_most(0));
+  measurement->add_detail("snapshot_gb", status->snapshot_bytes / 1e9);
+  return measurement;
+}
+
 }  // namespace
+
+Result<Measurement> measure_snapshots(const ScenarioContext& context) {
+  BenchmarkSetup setup = context.setup;
+  setup.volume_coverage = kSnapshotVolumeCoverage;
+  return measure_own_set(context, setup, compare_snapshot_job);
+}
 
 Result<Measurement> measure_uncached_rebuild(const ScenarioContext& context) {
   BenchmarkSetup setup = context.setup;

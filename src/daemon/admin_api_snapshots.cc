@@ -1,0 +1,141 @@
+// The admin operations on snapshots.
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <ctime>
+
+#include "daemon/admin_api.h"
+
+namespace ecvol {
+namespace {
+
+struct SnapshotSelector {
+  std::string name;
+  std::vector<std::string> volumes;  // Names or identities. Empty if the request has the flag instead.
+};
+
+// A request has either the argument `volumes`, or the flag `flag_key`.
+Result<SnapshotSelector> read_selector(RequestArguments& arguments, const std::string& flag_key) {
+  SnapshotSelector selector{.name = arguments.read_value<std::string>("name")};
+  if (arguments.read_value<bool>(flag_key, false) == arguments.has_value("volumes"))
+    return make_error(ErrorCode::kInvalidArgument, "specify either the argument 'volumes' or '{}'", flag_key);
+  if (arguments.has_value("volumes"))
+    selector.volumes = absl::StrSplit(arguments.read_value<std::string>("volumes"), ',');
+  return selector;
+}
+
+// The identities of the volumes whose snapshots `name` one command has created.
+Task<Result<std::vector<std::string>>> find_group(Controller& controller, std::string name) {
+  const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
+  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+  std::map<uint32_t, std::vector<std::string>> groups;
+  std::vector<std::string> volume_names;
+  for (const VolumeInfo& volume : *volumes) {
+    const auto snapshot = std::ranges::find(volume.snapshots, name, &SnapshotInfo::name);
+    if (snapshot == volume.snapshots.end()) continue;
+    groups[snapshot->group_id].push_back(volume.identity);
+    volume_names.push_back(volume.name);
+  }
+  if (groups.empty()) co_return make_error(ErrorCode::kNotFound, "no volume has a snapshot '{:.200}'", name);
+  if (volume_names.size() > 1) groups.erase(0);
+  if (groups.size() == 1) co_return groups.begin()->second;
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the snapshots '{}' were created by several commands; select them as VOLUME/{} for {:.500}", name,
+                       name, absl::StrJoin(volume_names, ", "));
+}
+
+Task<Result<std::vector<VolumeInfo>>> list_selected_volumes(Controller& controller, std::vector<std::string> names) {
+  Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
+  if (!volumes.ok() || names.empty()) co_return volumes;
+  const std::set<std::string> selected(names.begin(), names.end());
+  std::erase_if(*volumes, [&](const VolumeInfo& volume) {
+    return !selected.contains(volume.name) && !selected.contains(volume.identity);
+  });
+  co_return volumes;
+}
+
+Json describe_snapshot(const VolumeInfo& volume, const SnapshotInfo& snapshot) {
+  return {{"volume", volume.name},
+          {"name", snapshot.name},
+          {"export_name", format_export_name({volume.name, volume.identity, "", snapshot.name, snapshot.nonce})},
+          {"group_id", snapshot.group_id == 0 ? Json() : Json(snapshot.group_id)},
+          {"created_unix_seconds", snapshot.created_unix_seconds},
+          {"size_bytes", snapshot.size_bytes},
+          {"log_bytes", snapshot.log_bytes},
+          {"state", snapshot.is_expired ? "expired" : "ready"}};
+}
+
+Task<Result<Json>> create_snapshots(Controller& controller, SnapshotSelector selector) {
+  if (selector.volumes.empty()) {
+    const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
+    ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+    for (const VolumeInfo& volume : *volumes) {
+      if (!volume.attributes.contains(kTemplateAttribute)) selector.volumes.push_back(volume.identity);
+    }
+    if (selector.volumes.empty()) co_return absl::NotFoundError("the set has no volume that is not a template");
+  }
+  ECVOL_CO_RETURN_IF_ERROR(co_await controller.create_snapshots(selector.name, selector.volumes, std::time(nullptr)));
+  const Result<std::vector<VolumeInfo>> volumes = co_await list_selected_volumes(controller, selector.volumes);
+  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+  Json snapshots = Json::array();
+  for (const VolumeInfo& volume : *volumes) {
+    const auto snapshot = std::ranges::find(volume.snapshots, selector.name, &SnapshotInfo::name);
+    if (snapshot != volume.snapshots.end()) snapshots.push_back(describe_snapshot(volume, *snapshot));
+  }
+  co_return snapshots;
+}
+
+// Returns the number of snapshots.
+Task<Result<size_t>> delete_snapshots(Controller& controller, SnapshotSelector selector) {
+  Result<std::vector<std::string>> volumes = selector.volumes;
+  if (volumes->empty()) volumes = co_await find_group(controller, selector.name);
+  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+  ECVOL_CO_RETURN_IF_ERROR(co_await controller.delete_snapshots(selector.name, *volumes));
+  co_return volumes->size();
+}
+
+Task<Result<Json>> list_snapshots(Controller& controller, std::optional<std::string> volume_name) {
+  if (volume_name) {
+    const Result<VolumeInfo> volume = co_await controller.get_volume_info(*volume_name);
+    ECVOL_CO_RETURN_IF_ERROR(volume.status());
+    co_return describe_snapshots(*volume);
+  }
+  const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
+  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+  Json snapshots = Json::array();
+  for (const VolumeInfo& volume : *volumes) std::ranges::move(describe_snapshots(volume), std::back_inserter(snapshots));
+  co_return snapshots;
+}
+
+}  // namespace
+
+Json describe_snapshots(const VolumeInfo& volume) {
+  Json snapshots = Json::array();
+  for (const SnapshotInfo& snapshot : volume.snapshots) snapshots.push_back(describe_snapshot(volume, snapshot));
+  return snapshots;
+}
+
+void AdminApi::add_snapshot_operations() {
+  operations_["snapshot/create"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const Result<SnapshotSelector> selector = read_selector(arguments, "all");
+    ECVOL_RETURN_IF_ERROR(selector.status());
+    Result<Json> snapshots = run_task(arguments, create_snapshots(controller_, *selector));
+    if (snapshots.ok()) record_request(arguments);
+    return snapshots;
+  };
+  operations_["snapshot/list"] = [this](RequestArguments& arguments) {
+    std::optional<std::string> volume_name;
+    if (arguments.has_value("volume")) volume_name = arguments.read_value<std::string>("volume");
+    return run_task(arguments, list_snapshots(controller_, volume_name));
+  };
+  operations_["snapshot/delete"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const Result<SnapshotSelector> selector = read_selector(arguments, "group");
+    ECVOL_RETURN_IF_ERROR(selector.status());
+    const Result<size_t> count = run_task(arguments, delete_snapshots(controller_, *selector));
+    ECVOL_RETURN_IF_ERROR(count.status());
+    record_request(arguments);
+    return Json{{"snapshot_count", *count}};
+  };
+}
+
+}  // namespace ecvol
