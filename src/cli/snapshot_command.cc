@@ -64,7 +64,8 @@ void add_create_command(CLI::App& group, CommandContext& context) {
   };
   CLI::Option* const volumes =
       create.add_option_function<std::vector<std::string>>("VOLUME", store_volumes, "Several volumes form a group");
-  create.add_flag_callback("--all", [=] { (*arguments)["all"] = true; }, "Every volume that is not a template")
+  create.add_flag_callback(
+            "--all", [=] { (*arguments)["all"] = true; }, "Every volume that is not a template")
       ->excludes(volumes);
   create.parse_complete_callback([=] {
     if (arguments->size() < 2) throw CLI::RequiredError("VOLUME or --all");
@@ -78,8 +79,9 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
   add_create_command(group, context);
 
   const std::shared_ptr<Json> arguments = make_arguments();
-  CLI::App& list = add_request_command(group, context, {"list", "List snapshots, oldest first", "ecvol snapshot list db"},
-                                       "snapshot/list", arguments, format_snapshot_list);
+  CLI::App& list =
+      add_request_command(group, context, {"list", "List snapshots, oldest first", "ecvol snapshot list db"},
+                          "snapshot/list", arguments, format_snapshot_list);
   add_request_option<std::string>(list, "VOLUME", arguments, "volume", "The volume's name (default: all)");
 
   CLI::App& deletion = add_request_command(

@@ -353,7 +353,8 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   add_change_command(
       {"delete", "Delete a volume that no client has open or attached, and its data", "ecvol volume delete db"},
       "Deleted volume {name}.")
-      .add_flag_callback("--with-snapshots", [=] { (*arguments)["with_snapshots"] = true; }, "Delete its snapshots too");
+      .add_flag_callback(
+          "--with-snapshots", [=] { (*arguments)["with_snapshots"] = true; }, "Delete its snapshots too");
   add_request_option<std::string>(
       add_change_command({"rename", "Rename a volume, also while it is open", "ecvol volume rename db db-old"},
                          "Renamed volume {name} to {new_name}."),

@@ -52,6 +52,7 @@ AdminApi::AdminApi(AdminDependencies dependencies)
   add_volume_operations();
   add_client_operations();
   add_attachment_operations();
+  add_snapshot_operations();
   add_disk_operations();
   add_background_operations();
   add_process_operations();
@@ -123,7 +124,8 @@ void AdminApi::add_volume_operations() {
                                                            arguments.read_value<uint64_t>("size_bytes")));
   };
   operations_["volume/delete"] = [this](RequestArguments& arguments) {
-    return run_change(arguments, controller_.delete_volume(arguments.read_value<std::string>("name")));
+    return run_change(arguments, controller_.delete_volume(arguments.read_value<std::string>("name"),
+                                                           arguments.read_value<bool>("with_snapshots", false)));
   };
   operations_["volume/rename"] = [this](RequestArguments& arguments) {
     return run_change(arguments, rename_volume(dependencies_, arguments.read_value<std::string>("name"),

@@ -18,6 +18,7 @@ namespace ecvol {
 VolumeAttributes read_volume_settings(RequestArguments& arguments);
 Status check_settings(const VolumeAttributes& settings);
 Json describe_attachment(const Attachment& attachment);
+Json describe_snapshots(const VolumeInfo& volume);
 
 // The argument that makes a request repeatable. The attribute of this name has hash_request() of a volume's creation.
 inline constexpr char kRequestIdKey[] = "request_id";
@@ -52,6 +53,7 @@ class AdminApi {
   void add_volume_operations();
   void add_client_operations();
   void add_attachment_operations();
+  void add_snapshot_operations();
   void add_disk_operations();
   void add_background_operations();
   void add_process_operations();

@@ -172,9 +172,9 @@ void AdminApi::add_client_operations() {
     std::optional<uint64_t> snapshot_reserve;
     if (arguments.has_value("snapshot_reserve_bytes"))
       snapshot_reserve = arguments.read_value<uint64_t>("snapshot_reserve_bytes");
-    return run_change(arguments,
-                      set_volume(provider, controller_, arguments.read_value<std::string>("name"),
-                                 read_volume_settings(arguments), arguments.read_value<bool>("reset", false), snapshot_reserve));
+    return run_change(arguments, set_volume(provider, controller_, arguments.read_value<std::string>("name"),
+                                            read_volume_settings(arguments), arguments.read_value<bool>("reset", false),
+                                            snapshot_reserve));
   };
   operations_["volume/readmit"] = [this, &provider](RequestArguments& arguments) {
     return run_change(arguments, readmit_client(provider, arguments.read_value<std::string>("name"),

@@ -40,8 +40,8 @@ Task<Result<std::vector<std::string>>> find_group(Controller& controller, std::s
   if (volume_names.size() > 1) groups.erase(0);
   if (groups.size() == 1) co_return groups.begin()->second;
   co_return make_error(ErrorCode::kFailedPrecondition,
-                       "the snapshots '{}' were created by several commands; select them as VOLUME/{} for {:.500}", name,
-                       name, absl::StrJoin(volume_names, ", "));
+                       "the snapshots '{}' were created by several commands; select them as VOLUME/{} for {:.500}",
+                       name, name, absl::StrJoin(volume_names, ", "));
 }
 
 Task<Result<std::vector<VolumeInfo>>> list_selected_volumes(Controller& controller, std::vector<std::string> names) {
@@ -103,7 +103,8 @@ Task<Result<Json>> list_snapshots(Controller& controller, std::optional<std::str
   const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
   Json snapshots = Json::array();
-  for (const VolumeInfo& volume : *volumes) std::ranges::move(describe_snapshots(volume), std::back_inserter(snapshots));
+  for (const VolumeInfo& volume : *volumes)
+    std::ranges::move(describe_snapshots(volume), std::back_inserter(snapshots));
   co_return snapshots;
 }
 

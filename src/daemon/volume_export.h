@@ -9,7 +9,8 @@ namespace ecvol {
 class VolumeExport final : public NbdExport {
  public:
   VolumeExport(std::shared_ptr<Volume> volume, std::shared_ptr<ExportedVolume> exported_volume,
-               std::shared_ptr<AccessGrant> grant, ExportedVolume::RequestPath request_path, std::string description = {})
+               std::shared_ptr<AccessGrant> grant, ExportedVolume::RequestPath request_path,
+               std::string description = {})
       : volume_(std::move(volume)),
         exported_volume_(std::move(exported_volume)),
         grant_(std::move(grant)),

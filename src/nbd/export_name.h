@@ -12,7 +12,7 @@ struct ExportName {
   std::string name;
   // If set, it selects the volume: the export name follows a rename, and never reaches a later volume of the same name.
   std::string identity;
-  std::string attachment_id;  // Empty for a direct connection. nbd::kReadOnlyAttachmentId selects a read-only export.
+  std::string attachment_id;    // Empty for a direct connection. nbd::kReadOnlyAttachmentId selects a read-only export.
   std::string snapshot_name{};  // Empty for the volume itself.
   // If set, the export name never reaches a later snapshot of the same name.
   std::optional<uint64_t> snapshot_nonce{};

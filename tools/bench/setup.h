@@ -30,7 +30,7 @@ struct BenchmarkSetup {
   DiskBackend disk_backend = DiskBackend::kNbd;
   std::string disk_profile = "nvme";
   uint32_t volume_count = 300;
-  double volume_coverage = 0.9;  // The volumes' fraction of the capacity, unless the set is compact.
+  double volume_coverage = 0.9;                  // The volumes' fraction of the capacity, unless the set is compact.
   double writes_per_second = 0;                  // The main load adds one read for three writes.
   std::vector<std::string> disk_options;         // NAME=VALUE, for ecvol-disk.
   std::vector<std::string> controller_settings;  // KEY=VALUE, for `ecvold --set`.
