@@ -124,6 +124,13 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
   } else if (report->clone_count != 0) {
     text += fmt::format("\nFound the template of {}.", format_count(report->clone_count, "clone"));
   }
+  if (!report->damaged_snapshots.empty()) {
+    text += fmt::format("\nThe undo logs of {} are damaged, so some of their blocks read as errors. Delete them.",
+                        absl::StrJoin(report->damaged_snapshots, ", "));
+    context.exit_code = kExitError;
+  } else if (report->snapshot_count != 0) {
+    text += fmt::format("\nRead the keys of {}.", format_count(report->snapshot_count, "snapshot"));
+  }
   context.print_result({{"checked_row_count", report->checked_row_count},
                         {"mismatched_row_count", report->mismatched_row_count},
                         {"first_mismatched_rows", report->first_mismatched_rows},
@@ -131,7 +138,9 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
                         {"unverified_row_count", report->unverified_row_count},
                         {"bad_block_count", report->bad_block_count},
                         {"clone_count", report->clone_count},
-                        {"orphaned_clones", report->orphaned_clones}},
+                        {"orphaned_clones", report->orphaned_clones},
+{"snapshot_count", report->snapshot_count},
+{"damaged_snapshots", report->damaged_snapshots}},
                        text);
   return {};
 }

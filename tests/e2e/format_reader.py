@@ -25,6 +25,8 @@ CRC_TABLE = [reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82f63b78, range(8), 
 XXH3_WITH_SECRET = ctypes.CFUNCTYPE(ctypes.c_uint64, *[ctypes.c_char_p, ctypes.c_size_t] * 2)(
     ("XXH3_64bits_withSecret", ctypes.CDLL("libxxhash.so.0")))
 Record = tuple[SimpleNamespace, bytes]  # A header and the blocks after it.
+UNDO_KEYS_PER_BLOCK = 509
+AVAILABLE_SNAPSHOT = 2
 
 
 def compute_crc(data):
@@ -215,13 +217,19 @@ def read_reader_host(reader):
             reader.read_list(lambda: (read_packed_text(reader), *reader.read_ints(3))))
 
 
+def read_snapshot(reader):
+    return reader.read_record("id state", "name random_value unix_seconds block_count group_id",
+                              name=FieldReader.read_bytes)
+
+
 def read_extensions(reader):
     """Reads the rest of a block of the volume table, and returns the extensions by volume id."""
     extensions = {}
     while reader.tell() < len(reader.getvalue()) and (volume_id := reader.read_int()):
         extensions[volume_id] = reader.read_record(
-            "attachments", "reader_hosts", "template_id", attachments=make_list_reader(read_attachment),
-            reader_hosts=make_list_reader(read_reader_host))
+            "attachments", "reader_hosts", "template_id", "snapshot_epoch snapshots", "snapshot_reserve_extent_count",
+            attachments=make_list_reader(read_attachment), reader_hosts=make_list_reader(read_reader_host),
+            snapshots=make_list_reader(read_snapshot))
     return extensions
 
 
@@ -416,15 +424,36 @@ class SetReader:
             assert not partial_sizes, "this reader does not decide a prepared trim"
             entries.append((*fields, attributes, range(first_block, end_block)))
         extensions = read_extensions(reader) if has_block_header else {}
-        return [(*entry, extensions.get(entry[0], SimpleNamespace(template_id=0))) for entry in entries]
+        return [(*entry, extensions.get(entry[0], SimpleNamespace(template_id=0, snapshots=[]))) for entry in entries]
 
     def read_extent_owners(self, index):
         has_block_header, body = self.read_catalog_block(index)
         size = 7 if has_block_header else 8
         return [struct.unpack("<II", body[size * entry:size * (entry + 1)].ljust(8, b"\0")) for entry in range(512)]
 
+    def read_undo_extent(self, owner, extent):
+        """Yields the number and the old content of each key's block, or None for a key without content."""
+        state = self.state
+        row_count = state.extent_stripe_count * state.strip_block_count
+
+        def read_slot(slot):
+            row, position = divmod(extent * row_count * state.data_count + slot, state.data_count)
+            stripe, strip_row = divmod(row, state.strip_block_count)
+            return self.read_block((stripe * state.data_count + position) * state.strip_block_count + strip_row)
+
+        slot, index, key_count = 0, 0, UNDO_KEYS_PER_BLOCK
+        while key_count == UNDO_KEYS_PER_BLOCK and slot + index < row_count * state.data_count:
+            if (block := read_slot(row_count * state.data_count - 1 - index)) == ZERO_BLOCK:
+                return
+            *header, key_count = struct.unpack_from("<8s4I", block)
+            assert header == [b"EVOLUNDO", *owner, index]
+            for key in struct.unpack_from(f"<{key_count}Q", block, 24):
+                yield key >> 2, {1: read_slot(slot), 2: ZERO_BLOCK, 3: None}[key & 3]
+                slot += key & 3 == 1
+            index += 1
+
     def read_volumes(self):
-        """Returns each volume's content by name."""
+        """Returns the content of each volume by its name, and of each snapshot by VOLUME/NAME."""
         state = self.state
         extent_block_count = state.extent_stripe_count * state.data_count * state.strip_block_count
         map_index = 1 + divide_rounding_up(state.max_volume_count, 16)
@@ -444,5 +473,15 @@ class SetReader:
                     return ZERO_BLOCK if self.is_marker(address, content, ZERO_MARKER) else content
             return read_volume_block(extension.template_id, block) if extension.template_id else ZERO_BLOCK
 
-        return {name.decode(): b"".join(read_volume_block(volume_id, block) for block in range(size // BLOCK_SIZE))
-                for volume_id, size, name, *_ in entries.values() if volume_id != 0}
+        contents = {}
+        for volume_id, size, name, *_, extension in (entry for entry in entries.values() if entry[0] != 0):
+            blocks = {block: read_volume_block(volume_id, block) for block in range(size // BLOCK_SIZE)}
+            contents[name.decode()] = b"".join(blocks.values())
+            for snapshot in reversed(extension.snapshots):
+                keys = [key for owner in sorted(extents) if owner[0] == snapshot.id
+                        for key in self.read_undo_extent(owner, extents[owner])]
+                blocks.update(reversed(keys))
+                if snapshot.state == AVAILABLE_SNAPSHOT and extension.snapshot_epoch == state.snapshot_epoch:
+                    contents[f"{name.decode()}/{snapshot.name.decode()}"] = b"".join(
+                        blocks[block] for block in range(snapshot.block_count))
+        return contents

@@ -54,16 +54,16 @@ def create_clones(cluster):
     cluster.run_verb("kill", "controller0")
 
 
-def create_archive():
+def create_archive(suffix, create_content):
     with tempfile.TemporaryDirectory(prefix="ecvol-") as directory:
         cluster = Cluster(Path(directory, "cluster"))
         try:
             cluster.start_nodes("--controller-argument=--set=engine.destage_delay=2s", **GEOMETRY)
-            create_clones(cluster)
-            store_images(STORED_SUFFIX, remove_addresses(read_images(cluster)[:MEMBER_COUNT]))
+            create_content(cluster)
+            store_images(suffix, remove_addresses(read_images(cluster)[:MEMBER_COUNT]))
         finally:
             cluster.delete_nodes()
 
 
 if __name__ == "__main__":
-    create_archive()
+    create_archive(STORED_SUFFIX, create_clones)

@@ -57,7 +57,7 @@ def read_tagged_checksums(reader):
 
 def read_tagged_region(reader):
     return reader.read_record("has_segment_table", "erased_disks", "rotates_lanes", "has_lost_catalog_record",
-                              erased_disks=read_ints)
+                              "snapshot_epoch", erased_disks=read_ints)
 
 
 def read_tagged_switch(reader):

@@ -8,8 +8,11 @@ import nbd
 import pytest
 
 from daemon_support import fetch_url, list_event_types, run_json
-from harness import MIB, run_program, wait_until
+from format_reader import SetReader, read_superblock
+from harness import MIB, run_ecvol, run_program, wait_until
 from snapshot_model import check_export, open_export, read_content, read_export, run_writers
+from stored_set import MEMBER_COUNT, load_images, read_images, start_on_images
+from stored_snapshot_set import STORED_SUFFIX, get_expected_volumes
 
 
 def write_random(uri, offset, length, content):
@@ -188,3 +191,20 @@ def test_bad_arguments_change_nothing(cluster):
             ("delete --group t", 1, "no volume"), ("list e", 1, "'e'")]:
         assert expected_text in cluster.run_admin("snapshot", *command.split(), expected_status=expected_status).stderr
     assert list_states(cluster) == states
+
+
+def test_documented_format_reads_the_stored_snapshots():
+    images = load_images(STORED_SUFFIX)
+    assert [read_superblock(image).feature_flags for image in images] == [2] * MEMBER_COUNT
+    assert SetReader(images).read_volumes() == get_expected_volumes()
+
+
+def test_stored_set_with_snapshots_recovers(start_cluster):
+    cluster = start_on_images(start_cluster, load_images(STORED_SUFFIX))
+    restart_controller(cluster)
+    assert cluster.get_status()["counters"]["recovered_records"] > 0
+    assert {name: read_export(f"{cluster.uri}/{name}") for name in get_expected_volumes()} == get_expected_volumes()
+    cluster.run_verb("stop", "controller0")
+    report = json.loads(run_ecvol("check", "--json", *(disk["uri"] for disk in cluster.disks)).stdout)
+    assert (report["snapshot_count"], report["damaged_snapshots"]) == (2, [])
+    assert SetReader(read_images(cluster)).read_volumes() == get_expected_volumes()

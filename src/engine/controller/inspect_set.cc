@@ -1,6 +1,7 @@
 // Reads a set or a disk without a controller, and writes nothing.
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "engine/catalog/catalog_format.h"
 #include "engine/controller/offline.h"
@@ -9,6 +10,7 @@
 #include "engine/controller/stored_marks.h"
 #include "engine/format/marker_block.h"
 #include "engine/takeover/takeover.h"
+#include "engine/volume/undo_format.h"
 
 namespace ecvol {
 namespace {
@@ -105,6 +107,12 @@ class RowBuffer {
     co_return get_blocks(row);
   }
 
+  Task<Result<Block>> read_block(uint64_t address) {
+    const auto [row, position] = layout_.locate_block(address);
+    ECVOL_CO_RETURN_IF_ERROR(co_await read_rows({row, row + 1}));
+    co_return Block::copy_from(get_blocks(row)[position]);
+  }
+
   CodewordBuffers get_blocks(uint64_t row) const {
     CodewordBuffers blocks;
     for (const uint32_t position : layout_.get_all_members())
@@ -187,20 +195,71 @@ Task<Status> load_marks(std::vector<OpenDisk>& members, const Checkpoint& checkp
                        checkpoint.state_log_length);
 }
 
-// Reads the first copy of the volume table, so no row may have a mismatch.
-Task<Status> check_clones(const Layout& layout, RowBuffer& buffer, CheckReport& report) {
-  std::vector<VolumeEntry> volumes;
-  for (uint64_t index = 1; index < layout.get_extent_map_block(); ++index) {
-    const auto [row, position] = layout.locate_block(index);
-    const Result<CodewordBuffers> blocks = co_await buffer.read_row(row);
-    if (!blocks.ok()) co_return blocks.status();
-    const std::optional<CatalogBlock> block =
-        decode_catalog_block(index, Block::copy_from((*blocks)[position]), layout);
-    if (block) std::ranges::copy(std::get<VolumeTableBlock>(*block), std::back_inserter(volumes));
+// Joins the entries of the catalog's first copy, from block `begin` to `end`.
+template <typename Entries>
+Task<Result<Entries>> read_catalog_entries(const Layout& layout, RowBuffer& buffer, uint64_t begin, uint64_t end) {
+  Entries entries;
+  for (uint64_t index = begin; index < end; ++index) {
+    const Result<Block> content = co_await buffer.read_block(index);
+    if (!content.ok()) co_return content.status();
+    const std::optional<CatalogBlock> block = decode_catalog_block(index, *content, layout);
+    if (block) std::ranges::copy(std::get<Entries>(*block), std::back_inserter(entries));
+    if (std::is_same_v<Entries, ExtentMapBlock>) entries.resize((index + 1 - begin) * kExtentEntriesPerBlock);
   }
-  report.clone_count = volumes.size() - std::ranges::count(volumes, 0, &VolumeEntry::template_id);
-  for (const VolumeEntry& clone : list_orphaned_clones(volumes)) report.orphaned_clones.push_back(clone.name);
+  co_return entries;
+}
+
+// Whether the key blocks of a log's extent are well-formed, and leave space for the slots that they name.
+Task<Result<bool>> check_undo_keys(const Layout& layout, RowBuffer& buffer, ExtentOwner owner, uint32_t extent) {
+  UndoPosition position;
+  while (position.key_count % kUndoKeysPerBlock == 0 && position.count_used_blocks() < layout.get_extent_block_count()) {
+    const auto index = static_cast<uint32_t>(position.get_key_block_index());
+    const Result<Block> content = co_await buffer.read_block(get_key_block_address(layout, extent, index));
+    if (!content.ok()) co_return content.status();
+    const std::optional<KeyBlock> keys = KeyBlock::decode_block({owner.volume_id, owner.volume_extent, index}, *content);
+    if (!keys || keys->get_key_count() == 0) co_return keys.has_value();
+    for (size_t key = 0; key < keys->get_key_count(); ++key) position = position.add_key(keys->get_key(key).kind);
+  }
+  co_return position.count_used_blocks() <= layout.get_extent_block_count();
+}
+
+// A snapshot needs its own log and all later ones.
+Task<Status> check_snapshots(const Layout& layout, RowBuffer& buffer, std::vector<VolumeEntry> volumes, uint64_t epoch,
+                             CheckReport& report) {
+  const uint64_t map_block = layout.get_extent_map_block();
+  const Result<ExtentMapBlock> owners = co_await read_catalog_entries<ExtentMapBlock>(
+      layout, buffer, map_block, map_block + divide_rounding_up(layout.extent_count, kExtentEntriesPerBlock));
+  if (!owners.ok()) co_return owners.status();
+  std::map<uint32_t, std::vector<uint32_t>> extents_by_owner;
+  for (uint32_t extent = layout.get_first_volume_extent(); extent < layout.extent_count; ++extent)
+    extents_by_owner[(*owners)[extent].volume_id].push_back(extent);
+  for (VolumeEntry& volume : volumes) {
+    volume.snapshots.recover_entries(epoch);
+    std::vector<std::string> intact_names;
+    for (const SnapshotEntry& snapshot : volume.snapshots.entries) {
+      if (snapshot.state == SnapshotState::kExpired) continue;
+      if (snapshot.is_listed()) intact_names.push_back(volume.name + "/" + snapshot.name);
+      report.snapshot_count += snapshot.is_listed() ? 1 : 0;
+      const std::vector<uint32_t>& extents = extents_by_owner[snapshot.id];
+      for (const uint32_t extent : extents) {
+        const Result<bool> has_valid_keys = co_await check_undo_keys(layout, buffer, (*owners)[extent], extent);
+        if (!has_valid_keys.ok()) co_return has_valid_keys.status();
+        if (!*has_valid_keys || (*owners)[extent].volume_extent >= extents.size())
+          std::ranges::move(std::exchange(intact_names, {}), std::back_inserter(report.damaged_snapshots));
+      }
+    }
+  }
   co_return Status{};
+}
+
+// Reads only the first copy of the catalog, so no row may have a mismatch.
+Task<Status> check_volumes(const Layout& layout, RowBuffer& buffer, const Checkpoint& checkpoint, CheckReport& report) {
+  const Result<VolumeTableBlock> volumes =
+      co_await read_catalog_entries<VolumeTableBlock>(layout, buffer, 1, layout.get_extent_map_block());
+  if (!volumes.ok()) co_return volumes.status();
+  report.clone_count = volumes->size() - std::ranges::count(*volumes, 0, &VolumeEntry::template_id);
+  for (const VolumeEntry& clone : list_orphaned_clones(*volumes)) report.orphaned_clones.push_back(clone.name);
+  co_return co_await check_snapshots(layout, buffer, *volumes, checkpoint.journal_region.snapshot_epoch, report);
 }
 
 // The superblocks of the same set at the addresses that `superblock` records, except those of its own disk.
@@ -258,8 +317,8 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
     if (progress_handler) progress_handler(rows.end * kBlockSize, layout.get_row_count() * kBlockSize);
   }
   CheckReport report = checker.get_report();
-  if ((checkpoint.feature_flags & kClonesFeatureFlag) != 0 && report.mismatched_row_count == 0)
-    ECVOL_CO_RETURN_IF_ERROR(co_await check_clones(layout, buffer, report));
+  if ((checkpoint.feature_flags & (kClonesFeatureFlag | kSnapshotsFeatureFlag)) != 0 && report.mismatched_row_count == 0)
+    ECVOL_CO_RETURN_IF_ERROR(co_await check_volumes(layout, buffer, checkpoint, report));
   for (OpenDisk& member : *members) {
     const Result<Superblock> superblock = co_await member.disk.read_superblock();
     if (!superblock.ok()) co_return superblock.status();
