@@ -305,6 +305,37 @@ TEST(CatalogDamageTest, RestorationDetachesACloneWhoseLostTemplateHadNoExtent) {
   set.verify_set();
 }
 
+// An extent lies after the end of the second volume.
+TEST(CatalogDamageTest, SnapshotsAreUnusableAndExpireWithTheRestoration) {
+  CatalogSet set(3, 2, /*has_checksums=*/false);
+  set.start_set();
+  VolumeModel& snapshot = set.create_snapshot(set.first, "old");
+  set.require_ok(set.write_blocks(set.first, 0));
+  set.stop_set();
+  ExtentMapBlock owners = set.decode_block<ExtentMapBlock>(kMapBlock);
+  owners[set.layout.extent_count - 1] = {.volume_id = 2, .volume_extent = 9};
+  set.store_block(kMapBlock, encode_catalog_block(kMapBlock, 1000, owners));
+  set.start_set();
+  ASSERT_TRUE(set.get_status().is_catalog_damaged);
+  EXPECT_TRUE(absl::IsDataLoss(set.write_blocks(set.first, 1)));
+  EXPECT_TRUE(absl::IsDataLoss(set.read_blocks(snapshot, 0)));
+  EXPECT_EQ(set.get_status().snapshot_count, 1);
+  set.require_ok(set.write_blocks(set.second, 1));
+
+  set.restore_catalog();
+  set.forget_snapshot(snapshot);
+  for (const uint64_t block : {1, 2}) {
+    set.require_ok(set.write_blocks(set.first, block));
+    EXPECT_TRUE(absl::IsNotFound(set.read_blocks(snapshot, block)));
+    EXPECT_EQ(set.get_status().expired_snapshot_count, 1);
+    EXPECT_EQ(set.get_status().volume_count, 2);
+    set.restart_controller();
+  }
+  set.create_snapshot(set.first, "new");
+  set.fill_volume(set.first);
+  set.verify_set();
+}
+
 TEST(CatalogDamageTest, VolumesOfALostTableBlockAreRecoveredWithTheirData) {
   CatalogSet set(3, 2);
   Block block = set.get_block(set.get_home(set.locate_block(kTableBlock, 0)));

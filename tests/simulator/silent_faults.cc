@@ -123,6 +123,7 @@ Task<> FaultInjector::corrupt_block_without_checksum() {
     if (!bad_blocks.ok() || bad_blocks->size() > 1) scheduler_.fail("one corrupt block is not listed as at most one");
     for (const BadBlock& block : *bad_blocks) {
       if (block.volume_name.empty()) continue;  // The controller repairs the catalog by itself.
+      if (co_await workload_.try_free_log_block(node, block)) continue;
       record_command("resolve_bad_block");
       co_await repeat_until_accepted("resolve", [&](Controller& controller) {
         return controller.resolve_bad_block(block.volume_name, block.offset, BadBlockChoice::kDecoded);

@@ -51,11 +51,15 @@ Task<> Workload::delete_snapshot(const VolumeModel& snapshot) {
   if (!status.ok()) scheduler_.fail("delete_snapshots failed: {}", status.ToString());
 }
 
-Task<> Workload::delete_all_snapshots(const VolumeModel& volume) {
+Task<bool> Workload::try_free_log_block(Node& node, const BadBlock& block) {
+  const size_t slash = block.volume_name.find('/');
+  if (slash == std::string::npos) co_return false;
   const std::vector<SnapshotState> snapshots = snapshots_;
   for (const SnapshotState& snapshot : snapshots) {
-    if (snapshot.model->origin == &volume) co_await delete_snapshot(*snapshot.model);
+    if (snapshot.model->origin->name == block.volume_name.substr(0, slash)) co_await delete_snapshot(*snapshot.model);
   }
+  while (node.controller->get_status().freeing_bytes != 0) co_await sleep_for(5ms);
+  co_return true;
 }
 
 Task<> Workload::set_snapshot_reserve() {

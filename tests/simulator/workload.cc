@@ -297,14 +297,9 @@ Task<> Workload::overwrite_bad_blocks(Node& node) {
   if (!blocks.ok()) scheduler_.fail("list_bad_blocks failed: {}", blocks.status().ToString());
   std::set<std::string> template_names;
   for (const BadBlock& block : *blocks) {
-    const std::string name = block.volume_name.substr(0, block.volume_name.find('/'));
-    const auto volume = std::ranges::find(volumes_, name, &VolumeModel::name);
+    if (co_await try_free_log_block(node, block)) continue;
+    const auto volume = std::ranges::find(volumes_, block.volume_name, &VolumeModel::name);
     if (volume == volumes_.end()) scheduler_.fail("a bad block is in the unknown volume '{}'", block.volume_name);
-    if (name != block.volume_name) {
-      co_await delete_all_snapshots(**volume);
-      while (node.controller->get_status().freeing_bytes != 0) co_await sleep_for(5ms);
-      continue;
-    }
     if ((*volume)->is_template) template_names.insert(block.volume_name);
     for (VolumeModel* target : (*volume)->is_template ? list_clones(**volume) : std::vector{*volume})
       co_await overwrite_block(node, *target, block.offset);

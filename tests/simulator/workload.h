@@ -24,6 +24,8 @@ class Workload {
   // A template with bad blocks is deleted, after its clones have overwritten them and are flattened. So are the
   // snapshots of a volume whose undo logs have some.
   Task<> overwrite_bad_blocks(Node& node);
+  // If `block` is in an undo log, deletes its volume's snapshots, waits until their extents are free and returns true.
+  Task<bool> try_free_log_block(Node& node, const BadBlock& block);
   // Fails the run unless `node` lists exactly the expected volumes and all their blocks read correctly.
   Task<> verify_volumes(Node& node);
 
@@ -63,7 +65,6 @@ class Workload {
   Task<> run_snapshot_operation();
   Task<> create_snapshots();
   Task<> delete_snapshot(const VolumeModel& snapshot);
-  Task<> delete_all_snapshots(const VolumeModel& volume);
   Task<> set_snapshot_reserve();
   void forget_snapshots(const VolumeModel& volume);
   // Whether the snapshot may answer with `status`, whatever the present faults are.

@@ -230,10 +230,11 @@ uint64_t Catalog::count_unreserved_extents() const {
 Status Catalog::check_space(uint64_t extent_count, uint64_t size, size_t volume_count) const {
   if (extent_count <= count_unreserved_extents()) return {};
   const uint64_t extent_size = layout_.get_extent_size();
-  return make_error(ErrorCode::kResourceExhausted, "no space for {} of {}: {} are free, which is {} too little",
+  return make_error(ErrorCode::kResourceExhausted, "no space for {} of {}: {} are free, which is {} too little{}",
                     volume_count == 1 ? "a volume" : fmt::format("{} volumes", volume_count),
                     format_size_with_bytes(size), format_size(count_unreserved_extents() * extent_size),
-                    format_size((extent_count - count_unreserved_extents()) * extent_size));
+                    format_size((extent_count - count_unreserved_extents()) * extent_size),
+                    totals_.snapshot_bytes == 0 ? "" : "; snapshots take " + format_size(totals_.snapshot_bytes));
 }
 
 Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
@@ -536,6 +537,12 @@ Task<> Catalog::commit_deletion(Entry entry) {
 }
 
 Task<Status> Catalog::resolve_bad_block(std::string name, uint64_t offset, bool is_stored) {
+  if (const size_t slash = name.find('/'); slash != std::string::npos && find_entry(name.substr(0, slash)).ok()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} is a snapshot, whose blocks cannot change; delete it and the older ones, or use `ecvol "
+                         "bad-block discard`",
+                         quote_name(name));
+  }
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) co_return entry.status();
   const std::shared_ptr<VolumeState> state = (*entry)->state;

@@ -216,33 +216,36 @@ Task<Status> UndoLog::update_index(TimePoint deadline) {
     if (!std::exchange(has_index_timer_, true))
       context_.scope.get_tasks().spawn(release_idle_index(shared_from_this()));
     if (index_end_ >= end) co_return Status{};
-    if (is_indexing_) {
-      co_await changed_.wait(changed_.get_ticket());
-      continue;
-    }
+    // Another reader's scan is awaited only briefly, because it may wait for a damaged row until a later deadline.
+    const auto has_progress = [this, start = index_end_] { return index_scan_count_ == 0 || index_end_ != start; };
+    const TimePoint wait_end = std::min(services_.sessions.get_wake_time(deadline, get_time()),
+                                        get_time() + context_.timeouts.late_request_duration);
+    if (index_scan_count_ != 0 && co_await changed_.wait_until(has_progress, wait_end)) continue;
     if (services_.index_bytes >= context_.options.max_snapshot_index_bytes) {
       co_return make_error(ErrorCode::kResourceExhausted,
                            "the indexes of the snapshots that are being read have reached {} bytes; read fewer at once",
                            context_.options.max_snapshot_index_bytes);
     }
-    is_indexing_ = true;
-    const uint64_t old_size = index_.get_memory_size();
+    // Concurrent scans insert the same keys in the same order.
+    UndoPosition cursor = index_end_;
     const std::optional<uint64_t> key_count =
-        index_end_.extent_index == end.extent_index ? std::optional(end.key_count) : std::nullopt;
-    const Result<bool> is_finished = co_await scan_keys(index_end_, key_count, insert_entry, deadline);
-    if (is_finished.value_or(false)) index_end_ = {index_end_.extent_index + 1};
-    services_.index_bytes += index_.get_memory_size() - old_size;
-    is_indexing_ = false;
+        cursor.extent_index == end.extent_index ? std::optional(end.key_count) : std::nullopt;
+    ++index_scan_count_;
+    const Result<bool> is_finished = co_await scan_keys(cursor, key_count, insert_entry, deadline);
+    --index_scan_count_;
+    index_end_ = std::max(index_end_, is_finished.value_or(false) ? UndoPosition{cursor.extent_index + 1} : cursor);
+    services_.index_bytes += index_.get_memory_size() - std::exchange(charged_index_size_, index_.get_memory_size());
     changed_.notify_all();
     if (!is_finished.ok()) co_return is_finished.status();
   }
 }
 
 Task<> UndoLog::release_idle_index([[maybe_unused]] std::shared_ptr<UndoLog> self) {
-  while (std::exchange(is_index_used_, false) || is_indexing_) {
+  while (std::exchange(is_index_used_, false) || index_scan_count_ != 0) {
     if (!co_await context_.scope.sleep_for(kIndexIdleTimeout)) co_return;
   }
-  services_.index_bytes -= std::exchange(index_, {}).get_memory_size();
+  services_.index_bytes -= std::exchange(charged_index_size_, 0);
+  index_ = {};
   index_end_ = {};
   has_index_timer_ = false;
 }

@@ -102,6 +102,8 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   SavedBlocks saved_blocks_;
   UndoIndex index_;
   UndoPosition index_end_;
+  uint64_t charged_index_size_ = 0;   // Its part of `index_bytes`.
+  size_t index_scan_count_ = 0;       // In progress.
   size_t prefetch_extent_count_ = 0;  // The size of `extents_` at the last allocation ahead.
   size_t pin_count_ = 0;
   bool is_loaded_ = true;
@@ -109,7 +111,6 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   bool is_dropped_ = false;
   bool is_allocating_ = false;
   bool has_allocation_failed_ = false;
-  bool is_indexing_ = false;
   bool has_index_timer_ = false;
   bool is_index_used_ = false;  // Since the timer's last expiry.
   Notifier changed_;

@@ -124,7 +124,7 @@ uint64_t VolumeState::find_unsaved_block(const UndoLog& log, VolumeBlockRange bl
 }
 
 Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks,
-                                          TimePoint& deadline) {
+                                          TimePoint deadline) {
   std::shared_ptr<UndoLog> log;
   std::shared_ptr<WriteRequest> previous_part;
   VolumeBlockRange blocks;
@@ -177,7 +177,7 @@ Task<Status> VolumeState::append_old_blocks(UndoLog& log, std::span<OldBlock> bl
   co_return Status{};
 }
 
-Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uint64_t> blocks, TimePoint& deadline) {
+Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uint64_t> blocks, TimePoint deadline) {
   std::vector<OldBlock> old_blocks;
   const auto is_known_zero = [this](uint64_t block) {
     const auto [address, template_address] = extent_map_.find_block(block);
@@ -210,8 +210,6 @@ Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uin
                         "{} unreadable blocks of volume_id={} at offset={} length={} are overwritten, so they stay "
                         "unreadable in its snapshots",
                         lost_count, id_, blocks.front() * kBlockSize, size);
-    // The wait for these blocks must not fail the write.
-    deadline = std::max(deadline, context_.get_io_deadline());
   }
   co_return old_blocks;
 }
@@ -233,7 +231,7 @@ Task<Result<OldBlock>> VolumeState::read_old_block(uint64_t block, TimePoint dea
   }
 }
 
-Task<Status> VolumeState::save_trimmed_blocks(WriteEntries::iterator entry, TimePoint& deadline) {
+Task<Status> VolumeState::save_trimmed_blocks(WriteEntries::iterator entry, TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await save_old_blocks(entry, {}, deadline));
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(last_save_, deadline));
   // The catalog's record must not survive a crash without the keys (J13).

@@ -253,12 +253,12 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // The first of `blocks` that a write has to save, or their end.
   uint64_t find_unsaved_block(const UndoLog& log, VolumeBlockRange blocks, VolumeBlockRange skipped_blocks) const;
   // Until the caller's next suspension, each block of the entry has a queued key in the newest log, and no cut holds
-  // the volume (N1). Postpones `deadline` after it has waited for an unreadable block.
-  Task<Status> save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks, TimePoint& deadline);
+  // the volume (N1).
+  Task<Status> save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks, TimePoint deadline);
   // Also waits until a checkpoint has proved the keys.
-  Task<Status> save_trimmed_blocks(WriteEntries::iterator entry, TimePoint& deadline);
+  Task<Status> save_trimmed_blocks(WriteEntries::iterator entry, TimePoint deadline);
   // `blocks` ascend.
-  Task<Result<std::vector<OldBlock>>> read_old_blocks(std::vector<uint64_t> blocks, TimePoint& deadline);
+  Task<Result<std::vector<OldBlock>>> read_old_blocks(std::vector<uint64_t> blocks, TimePoint deadline);
   Task<Result<OldBlock>> read_old_block(uint64_t block, TimePoint deadline);
   // Ends early if the log is sealed or dropped.
   Task<Status> append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, TimePoint deadline);
