@@ -59,7 +59,8 @@ class SnapshotCrashTest : public testing::TestWithParam<Request> {};
 INSTANTIATE_TEST_SUITE_P(Requests, SnapshotCrashTest,
                          testing::Values(make_block_write(1), make_block_write(2, 64),
                                          Request{RequestType::kWriteZeroes, 0, 2 * SnapshotSet::kExtentSize},
-                                         Request{RequestType::kWriteZeroes, kCellBoundaries[1], 80 * kBlockSize}));
+                                         Request{RequestType::kWriteZeroes, kCellBoundaries[1], 80 * kBlockSize}),
+ [](const testing::TestParamInfo<Request>& request) { return fmt::format("Length{}", request.param.length); });
 
 TEST_P(SnapshotCrashTest, DuringAFirstWriteChangesNoSnapshot) {
   bool has_finished = false;
@@ -305,7 +306,7 @@ TEST(SnapshotRecoveryTest, DuplicateKeyIsIgnored) {
   const Home home = set.find_key_blocks().front();
   set.crash_controller();
   set.set_delay_function([&](const OperationInfo& info) {
-    return !info.is_write() && info.first_block == home.disk_block ? Duration(60ms) : Duration();
+    return !info.is_write() && home.disk_block - info.first_block < info.block_count ? Duration(60ms) : Duration();
   });
   set.restart_controller();
   const uint64_t snapshot_bytes = set.get_status().snapshot_bytes;
@@ -414,6 +415,7 @@ TEST(SnapshotRecoveryTest, AcceptedLossOfARecordExpiresTheSnapshots) {
   }
   EXPECT_EQ(set.count_events("snapshot_expired"), 1);
   set.forget_snapshot(snapshot);
+  set.require_ok(set.write_blocks(set.volume, 0));
   set.create_snapshot(set.volume, "new");
   set.require_ok(set.write_blocks(set.volume, 0, 8));
   set.restart_controller();
