@@ -139,8 +139,8 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
                         {"bad_block_count", report->bad_block_count},
                         {"clone_count", report->clone_count},
                         {"orphaned_clones", report->orphaned_clones},
-{"snapshot_count", report->snapshot_count},
-{"damaged_snapshots", report->damaged_snapshots}},
+                        {"snapshot_count", report->snapshot_count},
+                        {"damaged_snapshots", report->damaged_snapshots}},
                        text);
   return {};
 }

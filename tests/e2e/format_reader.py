@@ -58,7 +58,7 @@ def read_superblock(image):
     for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
-            assert version in (1, 2, 3, 4, 5) and flags in (0, 1)
+            assert version in (1, 2, 3, 4, 5) and flags in range(4)
             superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length], version))
             superblocks[-1].feature_flags = flags
             assert superblocks[-1].is_backup_copy in (None, offset >= BACKUP_OFFSET)

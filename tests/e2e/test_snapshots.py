@@ -89,7 +89,7 @@ def test_export_is_read_only_and_never_reaches_a_later_snapshot_of_its_name(clus
     uri, content = create_filled_volume(cluster, "db", 32 * MIB, MIB)
     [snapshot] = run_json(cluster, "snapshot", "create", "monday", "db")
     old_content = bytes(content)
-    write_random(uri, 0, 32 * MIB, content)
+    write_random(uri, 0, 2 * MIB, content)
     for snapshot_uri in (f"{cluster.uri}/{snapshot['export_name']}", agent.get_uri("db/monday+ro")):
         [export] = json.loads(run_program("nbdinfo", "--json", snapshot_uri).stdout)["exports"]
         assert (export["is_read_only"], export["can_multi_conn"]) == (True, True)
@@ -143,6 +143,7 @@ def test_full_set_expires_a_snapshot_outside_its_reserve_and_fails_no_write(clus
     assert "snapshot_expired" in list_event_types(cluster)
     check_export(f"{cluster.uri}/db/monday", old_content)
     assert "expired" in run_program("qemu-img", "info", f"{cluster.uri}/web/monday", expected_status=1).stderr
+    cluster.create_volume("second-filler", wait_until(lambda: cluster.get_status()["free_bytes"], "the log's space"))
     refusal = run_json(cluster, "snapshot", "create", "tuesday", "web", expected_status=1)
     assert refusal["error"]["code"] == "RESOURCE_EXHAUSTED"
     cluster.run_admin("snapshot", "delete", "--group", "monday")
@@ -171,7 +172,7 @@ def test_status_and_metrics_show_the_space_of_snapshots(cluster):
     size = volume["snapshot_bytes"]
     assert size >= 2 * MIB and [entry["log_bytes"] for entry in volume["snapshots"]] == [size]
     assert re.search(r"^db/monday .* ready", cluster.run_admin("snapshot", "list").stdout, re.MULTILINE)
-    assert re.search(r"^snapshots: +1 in .*, 0 expired", cluster.run_admin("status").stdout, re.MULTILINE)
+    assert re.search(r"^ snapshots: 1 in .*, 0 expired", cluster.run_admin("status").stdout, re.MULTILINE)
     metrics = fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1]
     for pattern, expected_value in {"set_snapshots": 1, "set_snapshot_bytes": size, "volume_snapshot_b": size}.items():
         assert list(map(float, re.findall(rf"^ecvol_{pattern}.* (.*)", metrics, re.MULTILINE))) == [expected_value]

@@ -212,11 +212,13 @@ Task<Result<Entries>> read_catalog_entries(const Layout& layout, RowBuffer& buff
 // Whether the key blocks of a log's extent are well-formed, and leave space for the slots that they name.
 Task<Result<bool>> check_undo_keys(const Layout& layout, RowBuffer& buffer, ExtentOwner owner, uint32_t extent) {
   UndoPosition position;
-  while (position.key_count % kUndoKeysPerBlock == 0 && position.count_used_blocks() < layout.get_extent_block_count()) {
+  while (position.key_count % kUndoKeysPerBlock == 0 &&
+         position.count_used_blocks() < layout.get_extent_block_count()) {
     const auto index = static_cast<uint32_t>(position.get_key_block_index());
     const Result<Block> content = co_await buffer.read_block(get_key_block_address(layout, extent, index));
     if (!content.ok()) co_return content.status();
-    const std::optional<KeyBlock> keys = KeyBlock::decode_block({owner.volume_id, owner.volume_extent, index}, *content);
+    const std::optional<KeyBlock> keys =
+        KeyBlock::decode_block({owner.volume_id, owner.volume_extent, index}, *content);
     if (!keys || keys->get_key_count() == 0) co_return keys.has_value();
     for (size_t key = 0; key < keys->get_key_count(); ++key) position = position.add_key(keys->get_key(key).kind);
   }
@@ -317,7 +319,8 @@ Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::s
     if (progress_handler) progress_handler(rows.end * kBlockSize, layout.get_row_count() * kBlockSize);
   }
   CheckReport report = checker.get_report();
-  if ((checkpoint.feature_flags & (kClonesFeatureFlag | kSnapshotsFeatureFlag)) != 0 && report.mismatched_row_count == 0)
+  if ((checkpoint.feature_flags & (kClonesFeatureFlag | kSnapshotsFeatureFlag)) != 0 &&
+      report.mismatched_row_count == 0)
     ECVOL_CO_RETURN_IF_ERROR(co_await check_volumes(layout, buffer, checkpoint, report));
   for (OpenDisk& member : *members) {
     const Result<Superblock> superblock = co_await member.disk.read_superblock();

@@ -31,14 +31,14 @@ struct CheckReport {
   uint64_t unverified_row_count = 0;           // They have no checksums, so only their parity is compared.
   uint64_t bad_block_count = 0;                // Listed by the set, so they are compared with nothing.
   uint64_t clone_count = 0;
-  std::vector<std::string> orphaned_clones;  // The catalog lacks their templates.
+  std::vector<std::string> orphaned_clones;    // The catalog lacks their templates.
   uint64_t snapshot_count = 0;                 // Without the expired ones.
   std::vector<std::string> damaged_snapshots;  // VOLUME/NAME. They need an undo log with a missing or malformed part.
 };
 
 // Compares every row's parity with its data, and every data block that is not listed as bad with its checksum, and
-// finds each clone's template and each snapshot's keys. It writes nothing. Fails with kFailedPrecondition unless the set was stopped cleanly
-// with every member in sync.
+// finds each clone's template and each snapshot's keys. It writes nothing. Fails with kFailedPrecondition unless the
+// set was stopped cleanly with every member in sync.
 Task<Result<CheckReport>> check_set(DiskConnector& connector, std::vector<std::string> addresses,
                                     ProgressHandler progress_handler);
 
