@@ -60,7 +60,9 @@ INSTANTIATE_TEST_SUITE_P(Requests, SnapshotCrashTest,
                          testing::Values(make_block_write(1), make_block_write(2, 64),
                                          Request{RequestType::kWriteZeroes, 0, 2 * SnapshotSet::kExtentSize},
                                          Request{RequestType::kWriteZeroes, kCellBoundaries[1], 80 * kBlockSize}),
- [](const testing::TestParamInfo<Request>& request) { return fmt::format("Length{}", request.param.length); });
+                         [](const testing::TestParamInfo<Request>& request) {
+                           return fmt::format("Length{}", request.param.length);
+                         });
 
 TEST_P(SnapshotCrashTest, DuringAFirstWriteChangesNoSnapshot) {
   bool has_finished = false;
@@ -128,6 +130,44 @@ TEST(SnapshotOrderTest, CutAmongOverlappingWritesHasEachWholeOrNotAtAll) {
     set.require_ok(set.read_blocks(*snapshot, 0, 16));
   }
   set.verify_set();
+}
+
+// The write has saved its first blocks for the earlier snapshot, and waits for an extent.
+TEST(SnapshotOrderTest, CutDuringALargeWriteMakesItSaveEveryBlockAgain) {
+  for (Duration delay = 0us; delay < 3ms; delay += 200us) {
+    SnapshotSet set;
+    set.create_snapshot(set.volume, "old");
+    set.require_ok(set.write_blocks(set.volume, 0, 2));
+    const SnapshotSet::PendingStatus write = set.start_write(set.volume, 0, 64);
+    set.run_for(delay);
+    set.create_snapshot(set.volume, "new");
+    set.require_ok(set.wait_for_status(write));
+    set.verify_volumes();
+  }
+}
+
+// The read has started to load the older log's keys. Its block gets a further key in each log meanwhile.
+TEST(SnapshotOrderTest, ReadOfASlowIndexTakesTheOlderLogsKey) {
+  SnapshotSet set(make_unhedged_options());
+  VolumeModel& snapshot = set.create_snapshot(set.volume, "old");
+  set.require_ok(set.write_blocks(set.volume, 9));
+  set.wait_until_destaged();
+  const Home key_home = set.find_key_blocks().front();
+  bool are_records_slow = true;
+  set.set_delay_function([&](const OperationInfo& info) {
+    if (set.is_data_record_write(info)) return are_records_slow ? Duration(30ms) : Duration();
+    return !info.is_write() && info.first_block == key_home.disk_block ? Duration(60ms) : Duration();
+  });
+  const SnapshotSet::PendingStatus first_write = set.start_write(set.volume, 0);
+  set.run_for(1ms);
+  are_records_slow = false;
+  const SnapshotSet::PendingStatus creation =
+      set.start_operation(set.get_controller().create_snapshots("new", {"volume"}, 1));
+  set.run_for(10ms);
+  const SnapshotSet::PendingStatus read = set.start_request(snapshot, {RequestType::kRead, 0, kBlockSize});
+  set.require_ok(set.write_blocks(set.volume, 0));
+  for (const SnapshotSet::PendingStatus& result : {first_write, creation, read})
+    EXPECT_EQ(set.wait_for_status(result), Status());
 }
 
 // The cut follows a write whose record is slow.

@@ -169,7 +169,7 @@ Task<Result<uint32_t>> Catalog::allocate_log_extent(uint32_t log_id, bool may_ex
   co_return extent;
 }
 
-// The volume that exceeds its reserve most loses its oldest snapshot (N15). `requester` counts with one more extent.
+// The volume that exceeds its reserve most loses its oldest snapshot (N13). `requester` counts with one more extent.
 Task<> Catalog::expire_snapshot(const Entry& requester) {
   const auto get_excess = [&](const auto& item) {
     const Entry& entry = item.second;
