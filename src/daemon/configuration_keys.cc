@@ -67,6 +67,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("engine.max_dirty_bytes", engine.max_dirty_bytes, make_size_codec(kMiB)),
       bind_setting("engine.checksum_cache_size", engine.checksum_cache_size, make_size_codec(0)),
       bind_setting("engine.max_journal_bytes", engine.max_journal_bytes, make_size_codec(kMiB)),
+      bind_setting("engine.max_snapshot_index_bytes", engine.max_snapshot_index_bytes, make_size_codec(kMiB)),
 
       bind_setting("resources.foreground_thread_count", resources.foreground_thread_count, thread_count),
       bind_setting("resources.destage_thread_count", resources.destage_thread_count, thread_count),

@@ -223,7 +223,8 @@ Task<Status> UndoLog::update_index(TimePoint deadline) {
     if (index_scan_count_ != 0 && co_await changed_.wait_until(has_progress, wait_end)) continue;
     if (services_.index_bytes >= context_.options.max_snapshot_index_bytes) {
       co_return make_error(ErrorCode::kResourceExhausted,
-                           "the indexes of the snapshots that are being read have reached {} bytes; read fewer at once",
+                           "the indexes of the snapshots that are being read have reached "
+                           "engine.max_snapshot_index_bytes={}; read fewer at once, or raise it",
                            context_.options.max_snapshot_index_bytes);
     }
     // Concurrent scans insert the same keys in the same order.
