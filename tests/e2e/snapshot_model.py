@@ -1,4 +1,4 @@
-"""Writers whose requests depend on each other, and a model of the contents that a snapshot of their volumes may have."""
+"""Writers whose requests depend on each other, and a model of what a snapshot of their volumes may contain."""
 
 import random
 import threading
@@ -102,7 +102,9 @@ class ChainWriter(threading.Thread):
     def finish_recording(self):
         """Follows that command. Returns a function that checks the volumes' contents in the snapshot."""
         with self.lock:
-            contents, requests, self.recorded_requests = self.recorded_contents, self.recorded_requests, None
+            assert self.recorded_contents is not None and self.recorded_requests is not None
+            contents, requests = self.recorded_contents, self.recorded_requests
+            self.recorded_requests = None
 
         def check_prefix(snapshot_contents):
             actual = [content[self.offset:self.offset + self.size] for content in snapshot_contents]

@@ -59,7 +59,7 @@ def test_groups_hold_a_prefix_of_the_writes_through_crashes_and_a_rebuild(start_
         create_filled_volume(cluster, name, 12 * MIB, 6 * MIB)
     faults = [lambda: None, lambda: restart_controller(cluster), lambda: cluster.run_verb("kill", "disk1"),
               lambda: cluster.run_admin("disk", "replace", 1, cluster.disks[6]["uri"])]
-    contents = {}
+    contents: dict[str, bytes] = {}
     with run_writers([agent.get_uri(name) for name in names], 3) as writers:
         for index, inject_fault in enumerate(faults):
             wait_for_requests(writers)

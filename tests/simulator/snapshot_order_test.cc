@@ -213,6 +213,25 @@ TEST(SnapshotOrderTest, GroupHasAPrefixOfDependentWrites) {
   }
 }
 
+// The other volume's thread gets its cut late.
+TEST(SnapshotOrderTest, GroupHoldsWritesUntilItsLastCut) {
+  SnapshotSet set;
+  set.create_volume("other", SnapshotSet::kVolumeSize);
+  Executor& other_executor = set.call(set.get_controller().open_volume("other")).value()->get_executor();
+  static_cast<SimulatedExecutor&>(other_executor).set_post_delay(20ms);
+  const SnapshotSet::PendingStatus creation =
+      set.start_operation(set.get_controller().create_snapshots("s", {"volume", "other"}, 1));
+  Duration max_latency{};
+  while (!creation->has_value()) {
+    const TimePoint start_time = set.get_scheduler().get_time();
+    set.require_ok(set.write_blocks(set.volume, 0));
+    max_latency = std::max(max_latency, set.get_scheduler().get_time() - start_time);
+  }
+  EXPECT_EQ(**creation, Status());
+  EXPECT_GT(max_latency, 15ms);
+  EXPECT_LT(max_latency, 30ms);
+}
+
 TEST(SnapshotOrderTest, CutsAmongTrimsHaveEachWholeOrNotAtAll) {
   SnapshotSet set;
   for (Duration delay = 0us; delay < 4ms; delay += 50us) {
@@ -253,6 +272,7 @@ TEST(SnapshotOrderTest, ExtentsLeaveTheVolumeOnlyAfterACheckpointHasProvedTheirK
     // The log gets the extents that it needs.
     set.require_ok(set.write_blocks(set.volume, 80, 10));
     set.wait_until_destaged();
+    const std::shared_ptr<Volume> handle = set.call(set.get_controller().open_volume("volume")).value();
     set.delay_checkpoints(50ms);
     const uint64_t part_size = SnapshotSet::kExtentSize / part_count;
     std::vector<SnapshotSet::PendingStatus> trims;
@@ -260,6 +280,10 @@ TEST(SnapshotOrderTest, ExtentsLeaveTheVolumeOnlyAfterACheckpointHasProvedTheirK
       trims.push_back(set.start_request(set.volume, {RequestType::kWriteZeroes, part * part_size, part_size}));
     set.run_for(40ms);
     EXPECT_EQ(set.get_info(set.volume).allocated_bytes, SnapshotSet::kVolumeSize);
+    std::vector<uint8_t> block(kBlockSize);
+    set.require_ok(set.call(handle->read_bytes(0, block)));
+    // Only the trim of the whole extent takes effect in the catalog.
+    EXPECT_EQ(is_all_zero(block), part_count == 2);
     set.set_delay_function(nullptr);
     for (const SnapshotSet::PendingStatus& trim : trims) set.require_ok(set.wait_for_status(trim));
     set.wait_until_destaged();

@@ -240,9 +240,7 @@ Status Catalog::check_space(uint64_t extent_count, uint64_t size, size_t volume_
 Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
   const auto is_finished = std::make_shared<bool>(false);
   context_.scope.get_tasks().spawn(report_completion(std::move(change), is_finished));
-  if (co_await array_.sessions.wait_for_command(
-          changed_, [&] { return *is_finished; }, deadline))
-    co_return Status{};
+  if (co_await array_.sessions.wait_for_command(changed_, [&] { return *is_finished; }, deadline)) co_return Status{};
   co_return context_.make_wait_error("the journal; the change may still take effect");
 }
 
@@ -372,8 +370,7 @@ Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor
   const auto update =
       std::make_shared<AttributeUpdate>(AttributeUpdate{.name = std::move(name), .editor = std::move(editor)});
   queued_updates_.push_back(update);
-  co_await array_.sessions.wait_for_command(
-      changed_, [&] { return update->result || !is_changing_; }, deadline);
+  co_await array_.sessions.wait_for_command(changed_, [&] { return update->result || !is_changing_; }, deadline);
   Status status;
   if (!update->result) status = co_await wait_for_pending_change(update->name, deadline);
   if (!update->result && status.ok())

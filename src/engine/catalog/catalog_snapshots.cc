@@ -231,6 +231,7 @@ Task<Status> Catalog::run_creation(std::vector<VolumeEntry> volumes, TimePoint d
 // No volume takes a write from its cut until all are cut, so the group has a prefix of any dependent writes (N12).
 Task<Status> Catalog::cut_volumes(std::vector<Cut>& cuts, TimePoint deadline) {
   std::vector<Task<Result<uint32_t>>> allocations;
+  allocations.reserve(cuts.size());
   for (const Cut& cut : cuts) allocations.push_back(allocate_log_extent(cut.log_id, /*may_expire=*/false));
   const std::vector<Result<uint32_t>> extents = co_await run_all(std::move(allocations));
   for (size_t index = 0; index < cuts.size(); ++index) {
@@ -241,6 +242,7 @@ Task<Status> Catalog::cut_volumes(std::vector<Cut>& cuts, TimePoint deadline) {
   if (get_time() >= array_.sessions.postpone_deadline(deadline)) co_return context_.make_wait_error("the catalog");
   const TimePoint trim_deadline = get_time() + context_.timeouts.commit_allowance;
   std::vector<Task<Status>> preparations;
+  preparations.reserve(cuts.size());
   for (const Cut& cut : cuts)
     preparations.push_back(run_on(cut.state->get_executor(), cut.state->prepare_cut(trim_deadline)));
   const Status status = co_await run_all_checked(std::move(preparations));

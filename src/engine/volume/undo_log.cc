@@ -88,7 +88,7 @@ Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64
     if (key_count) co_return make_damage_error();
     co_return true;
   }
-  co_return blocks.empty();
+  co_return first_index == end_index;
 }
 
 Task<Status> UndoLog::load_extent(UndoPosition& cursor, KeyBlock* last_block) {

@@ -72,8 +72,7 @@ Task<> VolumeState::wait_for_last_save() {
 
 Task<Status> VolumeState::wait_for_save(std::shared_ptr<WriteRequest> request, TimePoint deadline) {
   if (!request || request->state == WriteRequest::State::kCommitted) co_return Status{};
-  co_await wait_for_writes(
-      request->finished, [&] { return request->is_finished(); }, deadline);
+  co_await wait_for_writes(request->finished, [&] { return request->is_finished(); }, deadline);
   co_return request->state == WriteRequest::State::kCommitted ? Status() : context_.make_wait_error("the journal");
 }
 
@@ -238,8 +237,7 @@ Task<Status> VolumeState::save_trimmed_blocks(WriteEntries::iterator entry, Time
   const auto result = std::make_shared<std::optional<Status>>();
   const auto finished = std::make_shared<Notifier>();
   context_.scope.get_tasks().spawn(prove_records(services_.checkpointer, result, finished));
-  co_await wait_for_writes(
-      *finished, [&] { return result->has_value(); }, deadline);
+  co_await wait_for_writes(*finished, [&] { return result->has_value(); }, deadline);
   co_return result->value_or(context_.make_wait_error("a checkpoint"));
 }
 

@@ -292,8 +292,7 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
 }
 
 Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint deadline) {
-  if (!co_await wait_for_writes(
-          ticket.changed, [&] { return ticket.has_turn(); }, deadline))
+  if (!co_await wait_for_writes(ticket.changed, [&] { return ticket.has_turn(); }, deadline))
     co_return context_.make_wait_error("earlier zero writes");
   // Zeros count as dirty data, and leave most of that budget to the writes.
   const TimePoint admission_time = get_time() + context_.timeouts.zero_admission_timeout;
