@@ -213,20 +213,29 @@ TEST(SnapshotOrderTest, GroupHasAPrefixOfDependentWrites) {
   }
 }
 
+// Returns the longest latency.
+Task<Duration> write_until_finished(Volume& volume, SnapshotSet::PendingStatus operation) {
+  const std::vector<uint8_t> payload(kBlockSize, 1);
+  Duration max_latency{};
+  while (!operation->has_value()) {
+    const TimePoint start_time = get_time();
+    EXPECT_EQ(co_await volume.write_bytes(0, payload), Status());
+    max_latency = std::max(max_latency, get_time() - start_time);
+  }
+  co_return max_latency;
+}
+
 // The other volume's thread gets its cut late.
 TEST(SnapshotOrderTest, GroupHoldsWritesUntilItsLastCut) {
   SnapshotSet set;
   set.create_volume("other", SnapshotSet::kVolumeSize);
+  const std::shared_ptr<Volume> handle = set.call(set.get_controller().open_volume("volume")).value();
   Executor& other_executor = set.call(set.get_controller().open_volume("other")).value()->get_executor();
   static_cast<SimulatedExecutor&>(other_executor).set_post_delay(20ms);
   const SnapshotSet::PendingStatus creation =
       set.start_operation(set.get_controller().create_snapshots("s", {"volume", "other"}, 1));
-  Duration max_latency{};
-  while (!creation->has_value()) {
-    const TimePoint start_time = set.get_scheduler().get_time();
-    set.require_ok(set.write_blocks(set.volume, 0));
-    max_latency = std::max(max_latency, set.get_scheduler().get_time() - start_time);
-  }
+  const Duration max_latency =
+      set.get_scheduler().run_task(run_on(handle->get_executor(), write_until_finished(*handle, creation)));
   EXPECT_EQ(**creation, Status());
   EXPECT_GT(max_latency, 15ms);
   EXPECT_LT(max_latency, 30ms);
