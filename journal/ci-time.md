@@ -64,7 +64,7 @@ fails if the copy returns. Hiding the programs' `std::` symbols with a version s
 ## The simulator under TSan, and two classes of end-to-end tests
 
 The run took 815 s for the builds, the lint and the simulator, and 1,190 s for the real-time tests under TSan. All figures below are from a machine
-with a load of 50 to 110 on 32 CPUs, so **the duration of the whole run after these changes is an estimate: 22 to 25 minutes.**
+with a load of 50 to 110 on 32 CPUs, and gave an estimate of 22 to 25 minutes. **That was wrong: with the tests added since, the next runs took 34 and 40 minutes.**
 
 | Change | Result |
 |---|---|
@@ -91,3 +91,32 @@ What remains is the simulator under ASan, the lint, and the scale test of 20+4, 
 That hang under LeakSanitizer recurred, and lack of CPUs was only its trigger. A cluster stopped a node with SIGTERM and then SIGCONT. If the sender was descheduled between them,
 the SIGCONT discarded the SIGSTOP of LeakSanitizer's `PTRACE_ATTACH`, and the tracer waited without end. `ecvol-disk` hung in 4 of 25 exits with SIGCONT repeated after SIGTERM,
 and in none of 25 with SIGCONT first, which is now the order.
+
+## Counting CPU seconds
+
+The run of 40 minutes spent 1,254 s on the builds, the lint and the simulator, and then 1,152 s on the real-time tests. The first phase was bound by the CPUs, with a tail of single tests of up to 678 s.
+The second reserved all CPUs, but release and ASan ended after 743 and 563 s, and most tests wait for timers.
+
+| Part | CPU seconds | Source |
+|---|---|---|
+| The simulator in release | 1,360 | Sum of the tests' durations |
+| The same under ASan | 11,500 | Two tests took 8 to 9 times as long as in release |
+| clang-tidy on 113 unity files, and on 603 single files | 3,000 and 3,600 | From one and two files |
+| Three builds with an empty cache | 4,300 | Estimate |
+| The real-time tests | 14,000 | Estimate. The scale test under TSan uses 2.7 CPUs. |
+
+That is 20 minutes on 32 CPUs with perfect packing, so only overlapping the phases can come near the goal.
+
+| Option | Result |
+|---|---|
+| The simulator and the lint run with `SCHED_IDLE` beside the real-time tests | Adopted, although it was rejected twice above. Those failures came from sharing CPUs at equal priority. TSan's timed tests have the least slack, and keep eight CPUs to themselves, which costs about 95 s. |
+| `SwitchCrashTest` computes the status only after callbacks of the control thread, instead of after every event | 230 to 85 s in release, with the same crash points |
+| The longest simulator tests start first, and one is split by its cases | The longest takes 26 instead of 46 s in release. |
+| ASan records two frames of each allocation in the simulator | 5.6 to 4.9 s for one test. A planted leak is still reported. |
+| A tagged field's header is moved with `memmove` instead of `std::rotate` | That call was 4% of a random run. The rest of the profile is flat: 9% block copies, 8% allocation, and no other function above 4%. |
+| ASan at `-O2` | 18.7 against 19.4 s for three seeds, and a 7% longer build. Rejected. |
+| A smaller quarantine, or no check of use after return | 14% and 21% faster, but they check less. Rejected. |
+| Precompiled headers for the lint of single files | 5.7 to 4.0 s and 6.2 to 5.1 s. Not worth choosing a header for each file. |
+| Huge pages, mimalloc or delayed template parsing for clang-tidy; huge pages for the simulator | At most 8% |
+
+**The whole run has not been timed after these changes. The estimate is 19 to 22 minutes.** If a test fails only beside the idle-priority work, run `run_simulator_and_lint` before the real-time tests again.
