@@ -176,7 +176,7 @@ TEST_F(SuperblockTest, FallsBackToTheOtherSlotAfterAChangeOfAnyByte) {
 TEST_F(SuperblockTest, RefusesAnUnknownVersionFlagOrRequiredFieldInEitherSlot) {
   for (const auto& [slot, expected_text] :
        {std::pair{encode_slot(1, 6), "format version 6"}, std::pair{encode_slot(1, 1, 0x40), "feature flags 0x40"},
-        std::pair{encode_slot(1, 5, 0x3), "feature flags 0x2 (snapshots)"},
+        std::pair{encode_slot(1, 5, 0x7), "feature flags 0x4 (moves)"},
         std::pair{encode_slot_with_field(/*key=*/2 * 60 + 1), "field with tag 60"}}) {
     for (const auto& result : {decode_slots(slot, encode_slot(9)), decode_slots(encode_slot(8), slot)}) {
       EXPECT_EQ(result.status().code(), ErrorCode::kUnimplemented);
