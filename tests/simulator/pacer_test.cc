@@ -21,10 +21,12 @@ struct SlowSetOptions {
   uint64_t stripe_area_size = 16 * kMiB;
   uint64_t max_dirty_bytes = EngineOptions{}.max_dirty_bytes;
   uint32_t destage_batch_row_count = EngineOptions{}.destage_batch_row_count;
+  bool has_local_disks = false;
 };
 
 std::ostream& operator<<(std::ostream& stream, const SlowSetOptions& options) {
-  if (options.bottleneck == Bottleneck::kEachDisk) return stream << "SlowDisks";
+  if (options.bottleneck == Bottleneck::kEachDisk)
+    return stream << (options.has_local_disks ? "SlowLocalDisks" : "SlowDisks");
   return stream << (options.latency == Duration() ? "SlowLink" : "SlowLongLink");
 }
 
@@ -120,6 +122,7 @@ class SlowSet : public TestSet {
   static ClusterOptions make_options(const SlowSetOptions& set_options, uint64_t seed) {
     ClusterOptions options = make_cluster_options(kDataCount, kMemberCount - kDataCount, seed);
     options.stripe_area_size = set_options.stripe_area_size;
+    options.has_local_disks = set_options.has_local_disks;
     options.format.extent_stripe_count = 64;
     options.format.segment_size = 128 * kKiB;
     options.engine = {.pacer = set_options.pacer};
@@ -175,7 +178,10 @@ class SlowHardwareTest : public testing::TestWithParam<SlowSetOptions> {};
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, SlowHardwareTest,
                          testing::Values(SlowSetOptions{Bottleneck::kSharedLink, 12.5e6},
                                          SlowSetOptions{Bottleneck::kSharedLink, 12.5e6, 5ms},
-                                         SlowSetOptions{Bottleneck::kEachDisk, 3e6}));
+                                         SlowSetOptions{Bottleneck::kEachDisk, 3e6},
+                                         SlowSetOptions{.bottleneck = Bottleneck::kEachDisk,
+                                                        .bytes_per_second = 3e6,
+                                                        .has_local_disks = true}));
 
 TEST_P(SlowHardwareTest, IdleRebuildFillsTheBottleneckWithShortQueues) {
   SlowSet set(GetParam());
@@ -516,6 +522,15 @@ TEST(WorkerCostTest, DestageThreadGetsNoWindowWhileItIsSaturatedOrBehind) {
   EXPECT_LT(get_worker_cost(ThreadRole::kDestage, 0, 0.5, false), busy_rebuild);
   EXPECT_GT(get_worker_cost(ThreadRole::kDestage, 0, 0.95, false), busy_rebuild);
   EXPECT_GT(get_worker_cost(ThreadRole::kDestage, 0, 0, true), busy_rebuild);
+}
+
+TEST(WorkerCostTest, WithLocalDrivesADestageThreadGetsFewerWindowsAndAForegroundThreadNone) {
+  const WorkerCost idle_destage = get_local_worker_cost(ThreadRole::kDestage, 0, false);
+  EXPECT_LT(get_local_worker_cost(ThreadRole::kRebuild, 0, false), idle_destage);
+  EXPECT_GT(get_local_worker_cost(ThreadRole::kRebuild, 8, false), idle_destage);
+  const WorkerCost busy_rebuild = get_local_worker_cost(ThreadRole::kRebuild, 100, true);
+  EXPECT_GT(get_local_worker_cost(ThreadRole::kDestage, 0, true), busy_rebuild);
+  EXPECT_GT(get_local_worker_cost(ThreadRole::kForeground, 0, false), busy_rebuild);
 }
 
 }  // namespace

@@ -239,6 +239,10 @@ void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind 
       ECVOL_CHECK(block.size() == kBlockSize, block.size());
       slot.lent_blocks.push_back({block.data(), kBlockSize});
     });
+  } else if (request.buffer_owner != nullptr) {
+    slot.lent_buffer_owner = *request.buffer_owner;
+    job.cursor.advance(length,
+                       [&](MutableBytes part, uint64_t) { slot.lent_blocks.push_back({part.data(), part.size()}); });
   } else if (request.operation == DiskOperation::kWrite) {
     job.cursor.advance(length,
                        [&](Bytes part, uint64_t start) { std::memcpy(slot.buffer + start, part.data(), part.size()); });

@@ -4,7 +4,7 @@
 #include <sanitizer/lsan_interface.h>
 #include <sys/socket.h>
 
-#include <cstring>
+#include <algorithm>
 
 namespace ecvol {
 namespace {
@@ -70,6 +70,7 @@ void DeviceQueue::close() {
     is_draining_ = true;
     drive_->add_draining_connection();
     for (const CommandSlot& slot : slots_) {
+      if (slot.lent_buffer_owner) continue;
       for (const iovec& block : slot.lent_blocks)
         retained_blocks_.push_back(Block::share_data(static_cast<uint8_t*>(block.iov_base)));
     }
@@ -131,6 +132,7 @@ void DeviceQueue::release_buffer(CommandSlot& slot) {
 void DeviceQueue::release_slot(CommandSlot& slot) {
   release_buffer(slot);
   slot.lent_blocks.erase(slot.lent_blocks.begin(), slot.lent_blocks.end());
+  slot.lent_buffer_owner.reset();
   SlotPool& pool = pools_[static_cast<size_t>(slot.kind_)];
   --pool.used_count;
   pool.free_slots.push_back(&slot);
@@ -179,8 +181,11 @@ void DeviceQueue::end_commands(size_t command_count) {
 }
 
 void DeviceQueue::send_to_helper(CommandSlot& slot) {
-  for (size_t index = 0; slot.command.operation == DiskOperation::kWrite && index < slot.lent_blocks.size(); ++index)
-    std::memcpy(slot.buffer + index * kBlockSize, slot.lent_blocks[index].iov_base, kBlockSize);
+  if (slot.command.operation == DiskOperation::kWrite) {
+    uint8_t* destination = slot.buffer;
+    for (const iovec& part : slot.lent_blocks)
+      destination = std::copy_n(static_cast<const uint8_t*>(part.iov_base), part.iov_len, destination);
+  }
   slot.lent_blocks.clear();
   ++helper_command_count_;
   unsent_slots_.push_back(&slot);

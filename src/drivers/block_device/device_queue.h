@@ -33,6 +33,8 @@ class DeviceQueue final : private DescriptorWatcher {
     // If there are any, the command transfers these blocks instead of `buffer`. The helper cannot access them, so
     // send_to_helper() removes them, after copying those of a write.
     absl::InlinedVector<iovec, 1> lent_blocks;
+    // If set, it keeps `lent_blocks` alive, each of which may be any number of blocks. Otherwise each is a Block.
+    std::shared_ptr<const void> lent_buffer_owner;
 
    private:
     friend class DeviceQueue;

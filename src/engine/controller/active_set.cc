@@ -423,6 +423,7 @@ PacerInputs ActiveSet::read_pacer_inputs() const {
       array_.checksum_queue.is_log_nearly_full && array_.checksums.get_blocking_rows().empty();
   inputs.is_destage_behind = budget_.is_destage_behind(context_.options);
   inputs.has_redundancy = sessions_.has_redundancy();
+  inputs.are_members_local = bulk_channels_.front()->are_members_local();
   return inputs;
 }
 

@@ -56,6 +56,9 @@ struct DiskRequest {
   // disk may still access those blocks, and the connection keeps references to them. The caller must not use them then,
   // except to read those of a write.
   bool lends_blocks = false;
+  // For kWrite: the buffers stay valid and unchanged for as long as their owner lives. The connection may keep a
+  // reference to it instead of copying them, and drops that on its own executor.
+  const std::shared_ptr<const void>* buffer_owner = nullptr;
   uint64_t offset = 0;  // Offset, length, and each buffer's address and size are multiples of kBlockSize.
   uint64_t length = 0;
   std::span<const iovec> buffers;    // For kRead and kWrite: `length` bytes in at most 1024 buffers.

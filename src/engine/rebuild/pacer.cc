@@ -27,6 +27,11 @@ constexpr Duration kMaxCapCredit = 1ms;
 
 // One window is on the disks while the other is decoded.
 constexpr size_t kWindowsPerWorker = 2;
+// With local drives, each step of a window waits for the destage work of its thread, which would often find no window
+// to decode.
+constexpr size_t kLocalWindowsPerWorker = 6;
+// A local drive takes 40 us for this, during which the tenants' requests wait. Smaller windows cost more CPU time.
+constexpr uint64_t kMaxLocalWindowSize = 256 * kKiB;
 // The walker sizes a write of zeros by its duration. This many may be in flight, or as many as windows of the largest
 // size.
 constexpr uint64_t kMinZeroWindowCount = 4;
@@ -76,24 +81,32 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
              std::function<PacerInputs()> read_inputs, std::function<uint64_t()> count_requests)
     : context_(context),
       settings_(settings),
-      max_window_size_(context.options.rebuild_window_size),
-      max_window_count_(worker_count * kWindowsPerWorker),
+      worker_count_(worker_count),
       read_inputs_(std::move(read_inputs)),
       count_requests_(std::move(count_requests)),
       slot_bytes_(context.layout.get_slot_count()),
       recent_slot_bytes_(slot_bytes_.size()) {
-  ECVOL_CHECK(max_window_size_ >= kBlockSize && max_window_size_ <= kMaxDiskTransferSize);
+  ECVOL_CHECK(get_max_window_size() >= kBlockSize && get_max_window_size() <= kMaxDiskTransferSize);
   context.scope.watch(changed_);
   context.scope.watch(started_);
 }
 
+uint64_t Pacer::get_max_window_size() const {
+  const uint64_t size = context_.options.rebuild_window_size;
+  return are_members_local_ ? std::min(size, kMaxLocalWindowSize) : size;
+}
+
+size_t Pacer::get_max_window_count() const {
+  return worker_count_ * (are_members_local_ ? kLocalWindowsPerWorker : kWindowsPerWorker);
+}
+
 uint64_t Pacer::get_window_row_count(bool is_deferred) const {
   const auto limit = static_cast<uint64_t>(in_flight_limit_);
-  uint64_t size = std::max(std::min(limit / 2, kEfficientWindowSize), limit * kWindowsPerWorker / max_window_count_);
+  uint64_t size = std::max(std::min(limit / 2, kEfficientWindowSize), limit / worker_count_);
   // Under a low cap the jobs' turns stay short, so that a disk with short sessions makes progress in each.
   if (const auto cap = static_cast<double>(settings_.get_options().max_bytes_per_second); cap != 0)
     size = std::min(size, static_cast<uint64_t>(cap * to_seconds(context_.options.absence_timeout / 4)));
-  size = std::min(std::bit_floor(size), max_window_size_) / (is_deferred ? kDeferredWindowDivisor : 1);
+  size = std::min(std::bit_floor(size), get_max_window_size()) / (is_deferred ? kDeferredWindowDivisor : 1);
   return std::max(size, kBlockSize) / kBlockSize;
 }
 
@@ -122,9 +135,9 @@ bool Pacer::has_short_queues(const Interval& interval) const {
 bool Pacer::has_capacity(uint64_t byte_count) const {
   if (byte_count == 0)
     return zero_window_count_ <
-           std::max(kMinZeroWindowCount, static_cast<uint64_t>(in_flight_limit_) / max_window_size_);
+           std::max(kMinZeroWindowCount, static_cast<uint64_t>(in_flight_limit_) / get_max_window_size());
   return in_flight_bytes_ == 0 ||
-         (window_count_ < max_window_count_ &&
+         (window_count_ < get_max_window_count() &&
           static_cast<double>(in_flight_bytes_) + static_cast<double>(byte_count) / 2 < in_flight_limit_);
 }
 
@@ -190,7 +203,7 @@ void Pacer::finish_window(const Permit& permit, const WindowOutcome& outcome) {
   zero_window_count_ -= permit.byte_count == 0 ? 1 : 0;
   in_flight_bytes_ -= permit.byte_count;
   changed_.notify_all();
-  const Duration duration = get_time() - permit.start_time - outcome.commit_duration;
+  const Duration duration = get_time() - permit.start_time - outcome.idle_duration;
   if (permit.is_deferred) {
     client.due_byte_count = preferred_byte_count_ + kDeferralFactor * get_charged_bytes(permit.byte_count);
     client.due_time = get_time() + kDeferralFactor * duration;
@@ -210,7 +223,7 @@ void Pacer::finish_window(const Permit& permit, const WindowOutcome& outcome) {
 
 void Pacer::set_in_flight_limit(double byte_count) {
   if (byte_count < in_flight_limit_ || (is_slow_start_ && has_tenants())) sample_start_time_ = get_time();
-  in_flight_limit_ = std::clamp<double>(byte_count, kBlockSize, max_window_count_ * max_window_size_);
+  in_flight_limit_ = std::clamp<double>(byte_count, kBlockSize, get_max_window_count() * get_max_window_size());
   changed_.notify_all();
 }
 
@@ -220,6 +233,7 @@ void Pacer::restart_search() {
   is_slow_start_ = true;
   base_duration_.reset();
   loaded_limit_.reset();
+  read_spacer_.reset_rate();
   recent_seconds_ = recent_window_bytes_ = recent_tenant_bytes_ = 0;
   std::ranges::fill(recent_slot_bytes_, 0);
   limit_ = "disks";
@@ -279,6 +293,7 @@ Pacer::Interval Pacer::end_interval() {
   is_destage_behind_ = inputs.is_destage_behind;
   is_checksum_log_nearly_full_ = inputs.is_checksum_log_nearly_full;
   has_redundancy_ = inputs.has_redundancy;
+  are_members_local_ = inputs.are_members_local;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
   survivors_ = inputs.survivors;
   // A slot's count starts again when it gets another disk.
@@ -318,9 +333,12 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
   // By how much the share of slow requests exceeds what the targets, multiplied by `scale`, allow.
   const auto get_excess_share = [&](double scale) {
     const double factor = kBaselineFactor * tolerance * scale;
-    return std::min(monitor_.get_share_above(std::chrono::duration_cast<Duration>(goal * scale)) - kMaxShareAboveGoal,
-                    std::max(monitor_.get_share_above_baseline(factor) - kMaxShareAboveBaseline,
-                             monitor_.get_share_above_baseline(factor * kTailFactor) - kMaxTailShare));
+    // With local drives the windows use no lane's thread, so they delay all lanes alike. A few slow requests are then
+    // due to a stall of one thread, which a slower rebuild would not prevent.
+    const double tail_share = are_members_local_ ? 0 : monitor_.get_share_above_baseline(factor * kTailFactor);
+    return std::min(
+        monitor_.get_share_above(std::chrono::duration_cast<Duration>(goal * scale)) - kMaxShareAboveGoal,
+        std::max(monitor_.get_share_above_baseline(factor) - kMaxShareAboveBaseline, tail_share - kMaxTailShare));
   };
   // A few requests say little about a quantile, so they change the limit by little.
   const auto weight_factor = [&](double full_factor) {
@@ -394,6 +412,11 @@ void Pacer::adapt_limit(const Interval& interval) {
   for (size_t slot = 0; slot < recent_slot_bytes_.size(); ++slot)
     recent_slot_bytes_[slot] =
         recent_slot_bytes_[slot] * kRecentWeight + static_cast<double>(interval.slot_bytes[slot]);
+  if (are_members_local_ && has_tenants() && !is_load_paused()) {
+    read_spacer_.add_interval(interval.completed_bytes, get_time() - interval.start_time);
+  } else {
+    read_spacer_.reset_rate();
+  }
   if (interval.sample_count == 0) {
     if (interval.was_capped) limit_ = "cap";
     return;

@@ -49,6 +49,7 @@ struct PacerInputs {
   bool is_checksum_log_nearly_full = false;
   bool is_destage_behind = false;
   bool has_redundancy = true;
+  bool are_members_local = false;
 };
 
 // Belongs to the control thread, except for get_limit().
@@ -76,10 +77,10 @@ class Pacer {
     bool is_deferred = false;
   };
   // The duration of a window that did not transfer its bytes is no measure of the queues, and neither is
-  // `commit_duration`.
+  // `idle_duration`.
   struct WindowOutcome {
     bool has_transferred = false;
-    Duration commit_duration{};
+    Duration idle_duration{};
     Duration write_duration{};  // On the slowest target.
   };
 
@@ -101,6 +102,7 @@ class Pacer {
   WindowWorker& select_worker(std::span<const std::unique_ptr<WindowWorker>> workers) {
     return selector_.select_worker(workers, is_destage_behind_);
   }
+  ReadSpacer& get_read_spacer() { return read_spacer_; }
   // What limits the rate, as in SetStatus::pacer_limit.
   const char* get_limit() const { return limit_.load(); }
 
@@ -128,7 +130,9 @@ class Pacer {
   // Returns null if only deferred clients wait, and each has a window in flight.
   const Client* select_client() const;
   Permit issue_permit(Client& client, uint64_t byte_count);
-  uint64_t get_charged_bytes(uint64_t byte_count) const { return byte_count != 0 ? byte_count : max_window_size_; }
+  uint64_t get_max_window_size() const;
+  size_t get_max_window_count() const;
+  uint64_t get_charged_bytes(uint64_t byte_count) const { return byte_count != 0 ? byte_count : get_max_window_size(); }
   bool has_capacity(uint64_t byte_count) const;
   bool has_tenants() const;
   // Whether a load has suddenly stopped, as it does between bursts.
@@ -151,8 +155,7 @@ class Pacer {
 
   Context& context_;
   const PacerSettings& settings_;
-  const uint64_t max_window_size_;
-  const size_t max_window_count_;
+  const size_t worker_count_;
   const std::function<PacerInputs()> read_inputs_;
   const std::function<uint64_t()> count_requests_;
 
@@ -172,6 +175,7 @@ class Pacer {
   TimePoint baseline_due_time_;
   LatencyMonitor monitor_;
   WorkerSelector selector_;
+  ReadSpacer read_spacer_;
   uint64_t request_count_ = 0;  // As last observed.
   uint64_t interval_start_request_count_ = 0;
   TimePoint request_time_ = TimePoint::min();  // When that count last changed.
@@ -188,6 +192,7 @@ class Pacer {
   TimePoint restoration_time_ = TimePoint::min();
   Duration share_deficit_{};  // By how much the share has been suspended for longer than it has been in force.
   bool has_redundancy_ = true;
+  bool are_members_local_ = false;
   bool are_requests_overdue_ = false;
   bool is_checksum_log_nearly_full_ = false;
   bool is_destage_behind_ = false;

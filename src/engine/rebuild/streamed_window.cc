@@ -102,7 +102,7 @@ Task<> StreamedWindow::load_checksums() {
   }
 }
 
-Task<bool> StreamedWindow::decode_rows() {
+Task<bool> StreamedWindow::decode_rows(DecodeQueue& decode_queue) {
   if (array_.checksums.get_unconverted_rows().overlaps(rows_) || !prepare_sources()) co_return false;
   // A table block that is not cached is read together with the sources.
   TaskGroup checksum_load;
@@ -110,12 +110,12 @@ Task<bool> StreamedWindow::decode_rows() {
   bool is_streamed = true;
   for (const uint32_t member : sources_)
     is_streamed &= channels_.can_stream_reads(member) && !channels_.is_local(member);
-  const uint64_t used_size = (layout_.parity_count + (is_streamed ? 0 : layout_.data_count)) * get_size();
+  const uint64_t used_size = layout_.parity_count * get_size();
   if (buffer_.size() < used_size) buffer_ = AlignedBuffer::allocate_huge(used_size);
   if (!is_abandoned_) co_await read_sources(is_streamed);
   co_await checksum_load.join();
   if (!is_abandoned_ && is_streamed) check_sums();
-  if (!is_abandoned_ && !is_streamed) co_await decode_held_parts();
+  if (!is_abandoned_ && !is_streamed) co_await decode_held_parts(decode_queue);
   held_parts_ = {};
   co_return !is_abandoned_ && std::ranges::count(is_row_wrong_, false) != 0;
 }
@@ -132,7 +132,7 @@ Task<WindowResult> StreamedWindow::write_targets() {
   const std::vector<uint64_t> rows = list_rows(/*is_wrong=*/false);
   std::vector<Task<bool>> writes;
   for (size_t index = 0; index < targets_.size(); ++index) {
-    MemberIo io;
+    MemberIo io{.buffer_owner = shared_from_this()};
     for (const uint64_t row : rows) io.add_range(layout_.get_row_offset(row), kBlockSize);
     for (const ByteRange& range : io.ranges) {
       const uint64_t offset = index * get_size() + (range.offset - layout_.get_row_offset(rows_.begin));
@@ -252,12 +252,13 @@ void StreamedWindow::check_sums() {
 
 void StreamedWindow::copy_part(uint32_t member, uint64_t offset, Bytes part) {
   if (is_abandoned_) return;
-  const MutableBytes copy(get_source_area(member) + offset, part.size());
-  std::ranges::copy(part, copy.data());
-  held_parts_[member].push_back({.offset = offset, .bytes = copy});
+  const auto copy = std::make_shared<AlignedBuffer>(part.size());
+  std::ranges::copy(part, copy->data());
+  held_parts_[member].push_back({.offset = offset, .bytes = copy->get_bytes(), .owner = copy});
 }
 
-Task<> StreamedWindow::decode_held_parts() {
+Task<> StreamedWindow::decode_held_parts(DecodeQueue& decode_queue) {
+  co_await decode_queue.start_window();
   std::array<const LeasedPart*, kMaxMemberCount> current_parts{};
   for (const uint32_t member : sources_) {
     std::ranges::sort(held_parts_[member], {}, &LeasedPart::offset);
@@ -271,8 +272,7 @@ Task<> StreamedWindow::decode_held_parts() {
     current_parts[member] = held_parts_[member].data();
   }
   for (uint64_t row = rows_.begin; row < rows_.end;) {
-    // A strip takes about 60 us, and the thread may also serve the destage or tenants.
-    if (row != rows_.begin && row % layout_.strip_block_count == 0) co_await yield_execution();
+    if (row != rows_.begin && row % layout_.strip_block_count == 0) co_await decode_queue.yield_if_due();
     const uint64_t offset = (row - rows_.begin) * kBlockSize;
     uint64_t end_offset = get_size();
     for (const uint32_t member : sources_) {
@@ -290,6 +290,7 @@ Task<> StreamedWindow::decode_held_parts() {
     for (const uint32_t position : piece.checked) check_blocks(piece.rows, position, piece.buffers[position]);
     row = piece.rows.end;
   }
+  decode_queue.finish_window();
 }
 
 }  // namespace ecvol

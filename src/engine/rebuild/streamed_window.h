@@ -14,7 +14,8 @@
 
 namespace ecvol {
 
-// It is shared with its disk requests, which outlive a window that has abandoned a late member.
+// It is shared with its disk requests, which outlive a window that has abandoned a late member. A hung target keeps it
+// even beyond the term, so its destruction must not access `array_` or `channels_`.
 class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
  public:
   StreamedWindow(Array& array, Channels& channels, RowRange rows, std::vector<WindowTarget> targets,
@@ -25,7 +26,7 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
 
   // Returns false if all rows need the general window: they differ, a source has failed or is late, or each row has a
   // wrong block.
-  Task<bool> decode_rows();
+  Task<bool> decode_rows(DecodeQueue& decode_queue);
   // The rows with a wrong block, which write_targets() leaves out.
   std::vector<uint64_t> list_wrong_rows() const { return list_rows(/*is_wrong=*/true); }
   Task<WindowResult> write_targets();
@@ -62,13 +63,10 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   void check_blocks(RowRange rows, uint32_t position, const uint8_t* blocks);
   void check_sums();
   void copy_part(uint32_t member, uint64_t offset, Bytes part);
-  Task<> decode_held_parts();
+  Task<> decode_held_parts(DecodeQueue& decode_queue);
   // For a late source that no survivor can replace.
   Duration get_max_wait() const { return 2 * array_.context.timeouts.redundant_read_timeout; }
   uint64_t get_size() const { return rows_.get_count() * kBlockSize; }
-  uint8_t* get_source_area(uint32_t member) const {
-    return buffer_.data() + (layout_.parity_count + (sources_ & BitMask::make_prefix(member)).get_count()) * get_size();
-  }
 
   Array& array_;
   const Layout& layout_;
@@ -76,7 +74,7 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   const RowRange rows_;
   const std::vector<WindowTarget> targets_;
   const std::shared_ptr<SpareBuffers> spare_buffers_;
-  AlignedBuffer buffer_;                   // p sums, the targets' first, and the held parts that are not leased.
+  AlignedBuffer buffer_;                   // p sums, the targets' first.
   uint64_t zeroed_end_row_ = rows_.begin;  // Of the sums.
   BitMask sources_;                        // Members.
   BitMask pending_sources_;

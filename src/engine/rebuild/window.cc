@@ -47,7 +47,7 @@ Task<WindowResult> Window::process_rows(BitMask failed_members) {
   // Nothing that rests on a guess is written before the blocks that it affects durably read as errors (R1).
   if (needs_checkpoint_ && !(co_await array_.checkpointer.commit_checkpoint(array_.context.get_io_deadline())).ok())
     co_return result_;
-  result_.commit_duration = get_time() - commit_start_time;
+  result_.idle_duration = get_time() - commit_start_time;
   for (const Row& row : rows_) {
     if (row.verdict) apply_deferred_marks(row);
   }

@@ -65,7 +65,8 @@ Task<> WindowPipeline::process_window(std::list<Window>::iterator entry, std::op
   WindowWorker& worker = pacer_.select_worker(workers_);
   ++worker.window_count;
   Task<WindowResult> task = window.rows.empty() ? worker.zero_range(*window.fence, job_.targets)
-                                                : worker.process_rows(*window.fence, window.rows, window.job);
+                                                : worker.process_rows(*window.fence, window.rows, window.job,
+                                                                      permit ? &pacer_.get_read_spacer() : nullptr);
   window.result = co_await run_on(worker.get_executor(), std::move(task));
   window.end_time = get_time();
   window.duration = window.end_time - start_time;
@@ -73,7 +74,7 @@ Task<> WindowPipeline::process_window(std::list<Window>::iterator entry, std::op
   if (permit) {
     pacer_.finish_window(*permit,
                          {.has_transferred = window.result.decoded_row_count + window.result.discarded_row_count != 0,
-                          .commit_duration = window.result.commit_duration,
+                          .idle_duration = window.result.idle_duration,
                           .write_duration = window.get_max_write_time()});
   }
   const bool has_written =

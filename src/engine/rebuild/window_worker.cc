@@ -21,19 +21,30 @@ Task<bool> write_durably(Channels& channels, WindowTarget target, MemberIo io) {
   co_return status.ok();
 }
 
-Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows,
-                                              const WindowJob& job) {
+Task<WindowResult> WindowWorker::process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows, const WindowJob& job,
+                                              ReadSpacer* spacer) {
   if (fence.is_behind_fence()) {
     // That fence's window may be waiting for a slow member.
     fence.admit_destages();
     co_await fence.exclude_destages();
   }
   co_await fence.wait_until_exclusive();
+  const TimePoint ready_time = get_time();
+  const TimePoint start_time =
+      spacer != nullptr ? spacer->reserve_start_time(rows.size() * kBlockSize, ready_time) : ready_time;
+  if (start_time > ready_time) co_await sleep_until(start_time);
+  WindowResult result = co_await process_fenced_rows(fence, std::move(rows), job);
+  result.idle_duration += start_time - ready_time;
+  co_return result;
+}
+
+Task<WindowResult> WindowWorker::process_fenced_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows,
+                                                     const WindowJob& job) {
   std::shared_ptr<StreamedWindow> streamed;
   BitMask failed_members;
   if (const RowRange range{rows.front(), rows.back() + 1}; !job.targets.empty() && range.get_count() == rows.size()) {
     streamed = std::make_shared<StreamedWindow>(array_, channels_, range, job.targets, spare_buffers_);
-    if (co_await streamed->decode_rows()) {
+    if (co_await streamed->decode_rows(decode_queue_)) {
       rows = streamed->list_wrong_rows();
     } else {
       failed_members = std::exchange(streamed, nullptr)->get_failed_sources();

@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "engine/array/array.h"
+#include "engine/rebuild/decode_queue.h"
 #include "engine/rebuild/discard_progress.h"
+#include "engine/rebuild/read_spacer.h"
 
 namespace ecvol {
 
@@ -61,7 +63,8 @@ struct WindowResult {
   uint64_t discarded_row_count = 0;
   uint64_t blocked_row_count = 0;     // Rows that wait for an unreachable member.
   uint64_t distrusted_row_count = 0;  // Rows whose discard waits for the operator's choice.
-  Duration commit_duration{};         // The wait for an intent and for a checkpoint, before the writes.
+  // The wait for the spacer before the reads, and for an intent and a checkpoint before the writes.
+  Duration idle_duration{};
 };
 
 // Makes the ranges of `io` durable on the target. Returns whether that has succeeded.
@@ -82,17 +85,23 @@ class WindowWorker {
   WindowWorker(Array& array, Channels& channels, ThreadRole thread_role)
       : role(thread_role), array_(array), channels_(channels) {}
   Executor& get_executor() const { return channels_.get_executor(); }
+  // Any thread.
+  bool are_members_local() const { return channels_.are_members_local(); }
 
-  // `rows` ascend and lie in the fence.
-  Task<WindowResult> process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows, const WindowJob& job);
+  // `rows` ascend and lie in the fence. `spacer` may be null.
+  Task<WindowResult> process_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows, const WindowJob& job,
+                                  ReadSpacer* spacer);
   Task<WindowResult> zero_range(RowLocks::Fence& fence, std::vector<WindowTarget> targets);
 
   const ThreadRole role;
   size_t window_count = 0;  // Kept by the control thread, which gives the next window to the least busy worker.
 
  private:
+  Task<WindowResult> process_fenced_rows(RowLocks::Fence& fence, std::vector<uint64_t> rows, const WindowJob& job);
+
   Array& array_;
   Channels& channels_;
+  DecodeQueue decode_queue_;
   // Shared with the reads that a window has abandoned.
   const std::shared_ptr<SpareBuffers> spare_buffers_ = std::make_shared<SpareBuffers>();
 };

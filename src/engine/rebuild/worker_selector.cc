@@ -9,6 +9,8 @@ namespace {
 constexpr double kMaxForegroundUtilization = 0.4;
 constexpr double kMaxDestageUtilization = 0.85;
 constexpr double kMinAvailableShare = 0.25;
+// A destage thread also has home writers and intents.
+constexpr size_t kLocalDestageCostFactor = 4;
 
 }  // namespace
 
@@ -23,9 +25,18 @@ WorkerCost get_worker_cost(ThreadRole role, size_t window_count, double utilizat
           .relative_duration = static_cast<double>(queue_length) / (share * share)};
 }
 
+WorkerCost get_local_worker_cost(ThreadRole role, size_t window_count, bool is_destage_behind) {
+  const bool is_destage = role == ThreadRole::kDestage;
+  return {.is_needed_elsewhere = role == ThreadRole::kForeground || (is_destage && is_destage_behind),
+          .relative_duration = static_cast<double>((window_count + 1) * (is_destage ? kLocalDestageCostFactor : 1))};
+}
+
 WindowWorker& WorkerSelector::select_worker(std::span<const std::unique_ptr<WindowWorker>> workers,
                                             bool is_destage_behind) {
+  const bool are_members_local = workers.front()->are_members_local();
   const auto get_cost = [&](size_t index) {
+    if (are_members_local)
+      return get_local_worker_cost(workers[index]->role, workers[index]->window_count, is_destage_behind);
     return get_worker_cost(workers[index]->role, workers[index]->window_count,
                            sampler_.measure_utilization(index, workers[index]->get_executor()), is_destage_behind);
   };

@@ -19,6 +19,9 @@ struct WorkerCost {
 
 // `utilization` is the share of the thread's CPU that anything except windows takes.
 WorkerCost get_worker_cost(ThreadRole role, size_t window_count, double utilization, bool is_destage_behind);
+// With local drives, destage and rebuild threads both have their CPUs to themselves and take destage batches, so the
+// length of a queue shows how much time is left for it.
+WorkerCost get_local_worker_cost(ThreadRole role, size_t window_count, bool is_destage_behind);
 
 // Belongs to the control thread.
 class WorkerSelector {

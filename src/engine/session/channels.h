@@ -44,6 +44,7 @@ struct MemberIo {
   absl::InlinedVector<ByteRange, 1> ranges;
   ReadConsumer consumer;  // For a read of `length` bytes without buffers. A read that fails may have passed on a part.
   std::vector<LeasedPart> leased_parts{};
+  std::shared_ptr<const void> buffer_owner{};  // As in DiskRequest.
 };
 
 // Belongs to one executor. It keeps one connection for each session, so a flush covers the earlier writes of the same

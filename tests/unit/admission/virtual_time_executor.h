@@ -21,13 +21,15 @@ class VirtualTimeExecutor final : public Executor {
   void cancel_timer(TimerId timer) override { timers_.remove_timer(timer); }
 
   size_t get_post_count() const { return post_count_; }
+  // Stands for the CPU time of the running callback.
+  void consume_time(Duration duration) { time_ += duration; }
   void advance_time(Duration duration) {
     const TimePoint end_time = time_ + duration;
     while (timers_.get_next_deadline() <= end_time) {
       time_ = std::max(time_, timers_.get_next_deadline());
       timers_.pop_timer()();
     }
-    time_ = end_time;
+    time_ = std::max(time_, end_time);
   }
 
  private:

@@ -351,6 +351,45 @@ ECVOL_COROUTINE_TEST_P(DiskContractTest, LentBlocksOfAHungDiskAreNotReused) {
   EXPECT_EQ(std::ranges::count(read.buffer.get_bytes(), kReusedValue), 0);
 }
 
+ECVOL_COROUTINE_TEST_P(DiskContractTest, OwnedBufferIsWrittenInOrderAndReleased) {
+  const Connection connection = co_await test.connect_disk(kReserve);
+  for (const bool prevents_merging : {false, true}) {
+    const std::string content = make_random_bytes(100 * kBlockSize, prevents_merging);
+    TestRequest write(kWrite, kMiB, content.size());
+    std::ranges::copy(content, write.buffer.data());
+    write.vectors = {{write.buffer.data(), 3 * kBlockSize}, {write.buffer.data() + 3 * kBlockSize, 97 * kBlockSize}};
+    write.buffers = write.vectors;
+    write.prevents_merging = prevents_merging;
+    const std::shared_ptr<const void> owner = std::make_shared<int>();
+    write.buffer_owner = &owner;
+    EXPECT_EQ(co_await write.execute_on(*connection), kOk);
+    EXPECT_EQ(owner.use_count(), 1);
+    TestRequest read(kRead, kMiB, content.size());
+    EXPECT_EQ(co_await read.execute_on(*connection), kOk);
+    EXPECT_TRUE(std::ranges::equal(read.buffer.get_bytes(), write.buffer.get_bytes()));
+  }
+}
+
+ECVOL_COROUTINE_TEST_P(DiskContractTest, OwnedBufferOfAHungDiskIsNotReused) {
+  constexpr uint8_t kReusedValue = 3;
+  Connection connection = co_await test.connect_disk(kReserve);
+  test.backend->set_hung(true);
+  const auto write = std::make_shared<TestRequest>(kWrite, 0, kMiB, 2);
+  std::shared_ptr<const void> owner(write.get(), [write](const void*) { write->fill_buffer(kReusedValue); });
+  write->buffer_owner = &owner;
+  connection->submit(*write);
+  EXPECT_EQ(co_await write->wait_for_code(kHoldDuration), kDeadlineExceeded);
+  connection.reset();
+  EXPECT_NE(co_await write->wait_for_code(), kDeadlineExceeded);
+  owner.reset();
+
+  test.backend->set_hung(false);
+  connection = co_await test.connect_disk(kReserve, 2);
+  TestRequest read(kRead, 0, kMiB);
+  EXPECT_EQ(co_await read.execute_on(*connection), kOk);
+  EXPECT_EQ(std::ranges::count(read.buffer.get_bytes(), kReusedValue), 0);
+}
+
 ECVOL_COROUTINE_TEST_P(DiskContractTest, HeldWriteNeverFollowsTheNextReservation) {
   Connection connection = co_await test.connect_disk(kReserve);
   test.backend->set_hung(true);
