@@ -15,6 +15,7 @@ namespace {
 
 using FreeList = std::vector<uint8_t*>;
 constexpr size_t kTransferBlockCount = 256;
+constexpr size_t kPrefetchDistance = 4;
 
 // Free lists that threads exchange. Never destroyed, because threads return their lists when they exit.
 class SharedPool {
@@ -103,6 +104,8 @@ Block Block::allocate() {
   Block block;
   block.data_ = free_list.back();
   free_list.pop_back();
+  if (free_list.size() >= kPrefetchDistance)
+    __builtin_prefetch(&get_metadata(free_list.end()[-static_cast<ptrdiff_t>(kPrefetchDistance)]), 1);
   ASAN_UNPOISON_MEMORY_REGION(block.data_, kBlockSize);
   block.get_reference_count().store(1, std::memory_order_relaxed);
   block.set_cached_hash(0);

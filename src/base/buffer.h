@@ -94,6 +94,11 @@ class Block {
   void prefetch_reference_count() const {
     if (data_ != nullptr) __builtin_prefetch(&get_reference_count(), 1);
   }
+  // The processor's own prefetcher stops at the end of a block, and continues from these first lines of the next.
+  void prefetch_start() const {
+    prefetch_reference_count();
+    for (size_t offset = 0; offset < kKiB; offset += 64) __builtin_prefetch(data_ + offset);
+  }
   // The hash that the journal has computed of a data block, which its table entry reuses. 0 if there is none.
   uint64_t get_cached_hash() const { return get_metadata().cached_hash.load(std::memory_order_relaxed); }
   void set_cached_hash(uint64_t hash) const { get_metadata().cached_hash.store(hash, std::memory_order_relaxed); }
@@ -112,9 +117,10 @@ class Block {
   };
 
   std::atomic<uint32_t>& get_reference_count() const { return get_metadata().reference_count; }
-  Metadata& get_metadata() const {
-    const uintptr_t chunk_offset = reinterpret_cast<uintptr_t>(data_) % kChunkSize;
-    return *reinterpret_cast<Metadata*>(data_ - chunk_offset + chunk_offset / kBlockSize * kMetadataSize);
+  Metadata& get_metadata() const { return get_metadata(data_); }
+  static Metadata& get_metadata(uint8_t* data) {
+    const uintptr_t chunk_offset = reinterpret_cast<uintptr_t>(data) % kChunkSize;
+    return *reinterpret_cast<Metadata*>(data - chunk_offset + chunk_offset / kBlockSize * kMetadataSize);
   }
   static void release(uint8_t* data);
 

@@ -233,7 +233,7 @@ void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind 
   if (is_zeroing) {
     zeroing_start_time_ = executor_.get_time();
   } else if (request.operation == DiskOperation::kWriteZeroes) {
-    std::memset(slot.buffer, 0, length);
+    std::memset(queue_->get_buffer(slot), 0, length);
   } else if (request.lends_blocks) {
     job.cursor.advance(length, [&](MutableBytes block, uint64_t) {
       ECVOL_CHECK(block.size() == kBlockSize, block.size());
@@ -244,8 +244,9 @@ void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind 
     job.cursor.advance(length,
                        [&](MutableBytes part, uint64_t) { slot.lent_blocks.push_back({part.data(), part.size()}); });
   } else if (request.operation == DiskOperation::kWrite) {
-    job.cursor.advance(length,
-                       [&](Bytes part, uint64_t start) { std::memcpy(slot.buffer + start, part.data(), part.size()); });
+    job.cursor.advance(length, [&](Bytes part, uint64_t start) {
+      std::memcpy(queue_->get_buffer(slot) + start, part.data(), part.size());
+    });
   } else if (request.consumer != nullptr) {
     (job.first_slot == nullptr ? job.first_slot : commands_[job.last_slot->command.slot_index].next_slot) = &slot;
     job.last_slot = &slot;
@@ -299,7 +300,7 @@ void BlockDeviceConnection::finish_command(CommandSlot& slot, int error_number) 
   } else {
     if (operation == DiskOperation::kRead && error_number == 0 && slot.lent_blocks.empty()) {
       command.cursor.advance(slot.command.length, [&](MutableBytes part, uint64_t start) {
-        std::memcpy(part.data(), slot.buffer + start, part.size());
+        std::memcpy(part.data(), queue_->get_buffer(slot) + start, part.size());
       });
     }
     release_slot(job, slot);
@@ -357,7 +358,8 @@ void BlockDeviceConnection::stream_finished_commands(Job& job) {
 }
 
 void BlockDeviceConnection::deliver_part(DiskRequest& request, CommandSlot& slot) {
-  LeasedPart part{.offset = slot.command.offset - request.offset, .bytes = {slot.buffer, slot.command.length}};
+  LeasedPart part{.offset = slot.command.offset - request.offset,
+                  .bytes = {queue_->get_buffer(slot), slot.command.length}};
   if (request.leased_parts != nullptr) part.owner = queue_->try_lease_buffer(slot);
   part.owner ? request.leased_parts->push_back(std::move(part)) : (*request.consumer)(part.offset, part.bytes);
 }

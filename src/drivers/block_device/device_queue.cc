@@ -23,6 +23,7 @@ constexpr std::array<SlotGroup, 4> kSlotGroups{{{64, BufferPool::kBlockQuota, Bu
                                                 {8, 8, std::nullopt},
                                                 {1, 1, std::nullopt}}};
 constexpr Duration kStallTimeout = 100ms;
+constexpr size_t kSlotPrefetchDistance = 3;
 
 }  // namespace
 
@@ -108,25 +109,33 @@ DeviceQueue::CommandSlot* DeviceQueue::acquire_slot(SlotKind kind) {
   SlotPool& pool = pools_[static_cast<size_t>(kind)];
   CommandSlot* const slot = pool.free_slots.back();
   pool.free_slots.pop_back();
-  if (const auto size_class = kSlotGroups[static_cast<size_t>(kind)].size_class) {
-    slot->buffer = buffer_pool_->acquire_buffer(*size_class);
-    slot->command.buffer_offset = buffer_pool_->get_offset(slot->buffer);
+  if (pool.free_slots.size() >= kSlotPrefetchDistance) {
+    const CommandSlot* const later_slot = pool.free_slots[pool.free_slots.size() - kSlotPrefetchDistance];
+    __builtin_prefetch(later_slot, 1);
+    __builtin_prefetch(&later_slot->kind_, 1);
   }
   if (++pool.used_count == pool.max_used_count) pool.full_time = loop_.get_time();
   return slot;
 }
 
+uint8_t* DeviceQueue::get_buffer(CommandSlot& slot) {
+  if (slot.buffer_ == nullptr) {
+    slot.buffer_ = buffer_pool_->acquire_buffer(kSlotGroups[static_cast<size_t>(slot.kind_)].size_class.value());
+    slot.command.buffer_offset = buffer_pool_->get_offset(slot.buffer_);
+  }
+  return slot.buffer_;
+}
+
 std::shared_ptr<void> DeviceQueue::try_lease_buffer(CommandSlot& slot) {
   std::shared_ptr<void> owner =
-      slot.kind_ == SlotKind::kTransfer ? buffer_pool_->try_lease_buffer(slot.buffer) : nullptr;
-  if (owner) slot.buffer = nullptr;
+      slot.kind_ == SlotKind::kTransfer ? buffer_pool_->try_lease_buffer(slot.buffer_) : nullptr;
+  if (owner) slot.buffer_ = nullptr;
   return owner;
 }
 
 void DeviceQueue::release_buffer(CommandSlot& slot) {
-  const auto size_class = kSlotGroups[static_cast<size_t>(slot.kind_)].size_class;
-  if (size_class && slot.buffer != nullptr)
-    buffer_pool_->release_buffer(std::exchange(slot.buffer, nullptr), *size_class);
+  if (uint8_t* const buffer = std::exchange(slot.buffer_, nullptr))
+    buffer_pool_->release_buffer(buffer, kSlotGroups[static_cast<size_t>(slot.kind_)].size_class.value());
 }
 
 void DeviceQueue::release_slot(CommandSlot& slot) {
@@ -155,11 +164,11 @@ void DeviceQueue::start_command(CommandSlot& slot) {
     prepare_transfer(IORING_OP_READ, IORING_OP_WRITE, slot.lent_blocks.front().iov_base, command.length);
   } else if (!slot.lent_blocks.empty()) {
     prepare_transfer(IORING_OP_READV, IORING_OP_WRITEV, slot.lent_blocks.data(), slot.lent_blocks.size());
-  } else if (const std::optional<uint16_t> buffer_index = buffer_pool_->get_ring_index(slot.buffer)) {
-    prepare_transfer(IORING_OP_READ_FIXED, IORING_OP_WRITE_FIXED, slot.buffer, command.length)->buf_index =
+  } else if (const std::optional<uint16_t> buffer_index = buffer_pool_->get_ring_index(get_buffer(slot))) {
+    prepare_transfer(IORING_OP_READ_FIXED, IORING_OP_WRITE_FIXED, slot.buffer_, command.length)->buf_index =
         *buffer_index;
   } else {
-    prepare_transfer(IORING_OP_READ, IORING_OP_WRITE, slot.buffer, command.length);
+    prepare_transfer(IORING_OP_READ, IORING_OP_WRITE, slot.buffer_, command.length);
   }
 }
 
@@ -181,8 +190,9 @@ void DeviceQueue::end_commands(size_t command_count) {
 }
 
 void DeviceQueue::send_to_helper(CommandSlot& slot) {
+  if (kSlotGroups[static_cast<size_t>(slot.kind_)].size_class) get_buffer(slot);
   if (slot.command.operation == DiskOperation::kWrite) {
-    uint8_t* destination = slot.buffer;
+    uint8_t* destination = slot.buffer_;
     for (const iovec& part : slot.lent_blocks)
       destination = std::copy_n(static_cast<const uint8_t*>(part.iov_base), part.iov_len, destination);
   }

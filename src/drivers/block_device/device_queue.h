@@ -29,9 +29,8 @@ class DeviceQueue final : private DescriptorWatcher {
   class CommandSlot final : public RingOperation {
    public:
     HelperCommand command;
-    uint8_t* buffer = nullptr;  // Set while a slot for a transfer is acquired.
-    // If there are any, the command transfers these blocks instead of `buffer`. The helper cannot access them, so
-    // send_to_helper() removes them, after copying those of a write.
+    // If there are any, the command transfers these blocks instead of the slot's buffer. The helper cannot access them,
+    // so send_to_helper() removes them, after copying those of a write.
     absl::InlinedVector<iovec, 1> lent_blocks;
     // If set, it keeps `lent_blocks` alive, each of which may be any number of blocks. Otherwise each is a Block.
     std::shared_ptr<const void> lent_buffer_owner;
@@ -39,6 +38,7 @@ class DeviceQueue final : private DescriptorWatcher {
    private:
     friend class DeviceQueue;
     void complete_operation(int result) override { queue_->finish_ring_command(*this, result); }
+    uint8_t* buffer_ = nullptr;
     DeviceQueue* queue_ = nullptr;
     SlotKind kind_ = SlotKind::kOneBlock;
   };
@@ -68,6 +68,8 @@ class DeviceQueue final : private DescriptorWatcher {
   bool has_free_slot(SlotKind kind);
   // Needs a free slot. Returns null if the reservation was replaced; otherwise the caller must call start_command().
   CommandSlot* acquire_slot(SlotKind kind);
+  // The buffer of a slot for a transfer, which is acquired at its first use.
+  uint8_t* get_buffer(CommandSlot& slot);
   // Allows one more start_command() with a slot whose command has finished, unless the reservation is lost.
   bool try_add_command();
   void start_command(CommandSlot& slot);

@@ -9,6 +9,10 @@ namespace {
 
 constexpr uint64_t kMaxBucketCount = uint64_t{1} << 17;
 
+uint32_t get_filter_bit(uint64_t row) {
+  return uint32_t{1} << (row / kMaxBucketCount % 32);
+}
+
 template <typename Entries>
 auto find_position(Entries& entries, uint32_t position) {
   return std::ranges::find_if(entries, [&](const auto& entry) { return entry.content.position == position; });
@@ -21,10 +25,25 @@ Overlay::Overlay(const Layout& layout, Validity& validity)
       validity_(validity),
       buckets_(std::min(kMaxBucketCount, std::bit_ceil(layout.get_row_count()))) {}
 
-std::unique_ptr<Overlay::Node>& Overlay::Bucket::find_node(uint64_t row) {
+Overlay::Node* Overlay::Bucket::find_node(uint64_t row) const {
+  Node* node = (row_filter & get_filter_bit(row)) != 0 ? first.get() : nullptr;
+  while (node != nullptr && node->row != row) node = node->next.get();
+  return node;
+}
+
+Overlay::Node& Overlay::Bucket::add_node(uint64_t row) {
+  auto node = std::make_unique<Node>();
+  node->row = row;
+  node->next = std::move(first);
+  row_filter |= get_filter_bit(row);
+  return *(first = std::move(node));
+}
+
+void Overlay::Bucket::remove_node(const Node& node) {
   std::unique_ptr<Node>* link = &first;
-  while (*link != nullptr && (*link)->row != row) link = &(*link)->next;
-  return *link;
+  while (link->get() != &node) link = &(*link)->next;
+  *link = std::move((*link)->next);
+  if (first == nullptr) row_filter = 0;
 }
 
 bool Overlay::Node::is_flushed() const {
@@ -38,10 +57,9 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_re
                           std::shared_ptr<const WriteProgress> progress) {
   Bucket& bucket = get_bucket(update.row);
   const std::lock_guard lock(bucket.mutex);
-  std::unique_ptr<Node>& node = bucket.find_node(update.row);
+  Node* node = bucket.find_node(update.row);
   if (node == nullptr) {
-    node = std::make_unique<Node>();
-    node->row = update.row;
+    node = &bucket.add_node(update.row);
   } else {
     node->follows_unflushed_batch = !node->is_flushed();
   }
@@ -73,7 +91,7 @@ void Overlay::publish_row(const RowUpdate& update, uint64_t batch_id, bool is_re
 bool Overlay::is_current(uint64_t row, uint32_t position, uint64_t batch_id) const {
   Bucket& bucket = get_bucket(row);
   const std::lock_guard lock(bucket.mutex);
-  const Node* const node = bucket.find_node(row).get();
+  const Node* const node = bucket.find_node(row);
   if (node == nullptr) return false;
   const auto entry = find_position(node->entries, position);
   return entry != node->entries.end() && entry->batch_id == batch_id;
@@ -82,14 +100,14 @@ bool Overlay::is_current(uint64_t row, uint32_t position, uint64_t batch_id) con
 bool Overlay::is_block_held(uint64_t row, uint32_t position) const {
   Bucket& bucket = get_bucket(row);
   const std::lock_guard lock(bucket.mutex);
-  const Node* const node = bucket.find_node(row).get();
+  const Node* const node = bucket.find_node(row);
   return node != nullptr && node->held_positions.contains(position) && !node->progress->is_data_released;
 }
 
 bool Overlay::is_row_flushed(uint64_t row) const {
   Bucket& bucket = get_bucket(row);
   const std::lock_guard lock(bucket.mutex);
-  const Node* const node = bucket.find_node(row).get();
+  const Node* const node = bucket.find_node(row);
   return node == nullptr || node->is_flushed();
 }
 
@@ -105,13 +123,13 @@ void Overlay::remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id)
   for (const RowUpdate& update : updates) {
     Bucket& bucket = get_bucket(update.row);
     const std::lock_guard lock(bucket.mutex);
-    std::unique_ptr<Node>& node = bucket.find_node(update.row);
+    Node* const node = bucket.find_node(update.row);
     if (node == nullptr) continue;
     auto& entries = node->entries;
     entries.erase(
         std::remove_if(entries.begin(), entries.end(), [&](const Entry& entry) { return entry.batch_id == batch_id; }),
         entries.end());
-    if (entries.empty()) node = std::move(node->next);
+    if (entries.empty()) bucket.remove_node(*node);
   }
 }
 
@@ -129,7 +147,7 @@ void Overlay::refresh_snapshot(RowSnapshot& snapshot) const {
     snapshot.versions[position] = version;
   }
   snapshot.published = {};
-  const Node* const node = bucket.find_node(snapshot.row).get();
+  const Node* const node = bucket.find_node(snapshot.row);
   if (node == nullptr) return;
   for (const Entry& entry : node->entries) {
     snapshot.present.insert(entry.content.position);
@@ -142,7 +160,7 @@ absl::InlinedVector<PositionBlock, 3> Overlay::get_blocks(uint64_t row) const {
   Bucket& bucket = get_bucket(row);
   const std::lock_guard lock(bucket.mutex);
   absl::InlinedVector<PositionBlock, 3> blocks;
-  if (const Node* const node = bucket.find_node(row).get()) {
+  if (const Node* const node = bucket.find_node(row)) {
     for (const Entry& entry : node->entries) blocks.push_back(entry.content);
   }
   return blocks;
@@ -152,7 +170,7 @@ bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, std::optional<ui
                                bool marks_published, std::optional<uint32_t> slot) {
   Bucket& bucket = get_bucket(row);
   const std::lock_guard lock(bucket.mutex);
-  const Node* const node = bucket.find_node(row).get();
+  const Node* const node = bucket.find_node(row);
   if ((version && bucket.get_version(position) != *version) ||
       (!marks_published && node != nullptr && find_position(node->entries, position) != node->entries.end())) {
     return false;

@@ -44,11 +44,8 @@ struct WriteProgress {
 
 // What a reader has of one row.
 struct RowSnapshot {
-  // The processor's own prefetcher stops at the end of a block, and continues from these first lines of the next.
   void prefetch_blocks(BitMask positions) const {
-    for (const uint32_t position : present& positions) {
-      for (size_t offset = 0; offset < kKiB; offset += 64) __builtin_prefetch(blocks[position].data() + offset);
-    }
+    for (const uint32_t position : present& positions) blocks[position].prefetch_start();
   }
 
   // The slot from which the block at `position` is read.
@@ -126,12 +123,15 @@ class Overlay {
   // and so do positions of a wider set; a collision only repeats a read.
   struct alignas(64) Bucket {
     std::atomic<uint32_t>& get_version(uint32_t position) { return versions[position % versions.size()]; }
-    // The link to the row's node, which is null if it has none.
-    std::unique_ptr<Node>& find_node(uint64_t row);
+    Node* find_node(uint64_t row) const;
+    Node& add_node(uint64_t row);
+    void remove_node(const Node& node);
 
     std::unique_ptr<Node> first;
     SmallMutex mutex;
-    std::array<std::atomic<uint32_t>, 13> versions{};
+    // Has a bit for the row of each node since the list was last empty, so most lookups of other rows touch no node.
+    uint32_t row_filter = 0;
+    std::array<std::atomic<uint32_t>, 12> versions{};
   };
 
   Bucket& get_bucket(uint64_t row) const { return buckets_[row & (buckets_.size() - 1)]; }

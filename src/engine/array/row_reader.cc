@@ -152,11 +152,13 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     for (const RowRead& row : rows_) {
       if (!row.is_successful) array_.prefetch_row(row.row);
     }
-    // The first round has no block to check.
-    if (round_ == 1 || rows_.size() == 1) return;
+    if (rows_.size() == 1) return;
+    for (const RowRead& row : rows_) {
+      if (!row.is_successful) array_.checksums.prefetch_slot(row.row);
+    }
     for (const RowRead& row : rows_) {
       if (!row.is_successful && !row.present.is_empty())
-        array_.checksums.prefetch_entry({row.row, *row.present.begin()});
+        array_.checksums.prefetch_entry({row.row, *row.present.begin()}, /*is_for_change=*/false);
     }
   }
 
@@ -476,6 +478,7 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
   std::ranges::sort(ids, {}, [](const TableBlockId& id) { return id.location.row; });
   std::vector<RowRead> rows;
   rows.reserve(ids.size());
+  blocks.reserve(blocks.size() + ids.size());
   for (const TableBlockId& id : ids) {
     if (rows.empty() || rows.back().row != id.location.row) rows.emplace_back().row = id.location.row;
     rows.back().first_choice.insert(id.location.position);

@@ -209,7 +209,7 @@ std::optional<TableBlockId> ChecksumTable::find_row_checksums(uint64_t row, BitM
 
   Region& region = regions_[region_index];
   insert_loaded_entries(region);
-  const size_t first_entry = row % geometry_.block_row_count * layout_.data_count;
+  const size_t first_entry = get_entry_index({row, 0});
   CacheSlot* const slot = find_slot(block_index);
   if (slot == nullptr || slot->block_index != block_index) {
     const Block* stored = &Block::get_zero_block();
@@ -233,7 +233,8 @@ std::optional<TableBlockId> ChecksumTable::find_row_checksums(uint64_t row, BitM
     fill_slot(*slot, block_index, *stored);
   }
   slot->miss_count = 0;
-  std::copy_n(slot->get_entries().begin() + first_entry, layout_.data_count, checksums.entries.begin());
+  for (const uint32_t position : positions& layout_.get_data_positions())
+    checksums.entries[position] = slot->get_entries()[first_entry + position];
   return accept_entries();
 }
 
@@ -242,19 +243,26 @@ void ChecksumTable::prefetch_region(uint64_t row) const {
   const std::optional<uint64_t> table_row = get_geometry().find_table_row(layout_, row);
   const uint64_t region = table_row ? get_stored_region(*table_row) : row / region_span_;
   __builtin_prefetch(&get_shard(region), 1);
-  __builtin_prefetch(&regions_[region].write_version);
-  if (table_row) return;
-  __builtin_prefetch(&regions_[region].changes);
-  __builtin_prefetch(&regions_[region].frozen_changes);
+  for (size_t offset = 0; offset < sizeof(Region); offset += alignof(Region))
+    __builtin_prefetch(reinterpret_cast<const char*>(&regions_[region]) + offset);
 }
 
-void ChecksumTable::prefetch_entry(BlockLocation location) {
+void ChecksumTable::prefetch_slot(uint64_t row) {
+  if (!exists() || shard_slot_count_ == 0 || get_geometry().find_table_row(layout_, row)) return;
+  const std::lock_guard lock(get_shard(row / region_span_).mutex);
+  __builtin_prefetch(find_slot(row / geometry_.block_row_count), 1);
+}
+
+void ChecksumTable::prefetch_entry(BlockLocation location, bool is_for_change) {
   if (!exists() || location.position >= layout_.data_count || get_geometry().find_table_row(layout_, location.row))
     return;
   const uint64_t region = location.row / region_span_;
   const std::lock_guard lock(get_shard(region).mutex);
-  regions_[region].changes.get_entries().prefetch(get_index(location));
-  __builtin_prefetch(find_slot(location.row / geometry_.block_row_count), 1);
+  const uint64_t block_index = location.row / geometry_.block_row_count;
+  const CacheSlot* const slot = find_slot(block_index);
+  const bool is_cached = slot != nullptr && slot->block_index == block_index;
+  if (is_cached) __builtin_prefetch(&slot->get_entries()[get_entry_index(location)]);
+  if (!is_cached || is_for_change) regions_[region].changes.get_entries().prefetch(get_index(location));
 }
 
 void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records) {
@@ -264,7 +272,7 @@ void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vecto
   const std::lock_guard lock(get_shard(region).mutex);
   regions_[region].changes.set_entry(get_index(location), entry);
   if (CacheSlot* const slot = find_slot(block_index); slot != nullptr && slot->block_index == block_index)
-    slot->get_entries()[location.row % geometry_.block_row_count * layout_.data_count + location.position] = entry;
+    slot->get_entries()[get_entry_index(location)] = entry;
 }
 
 void ChecksumTable::clear_rows(RowRange rows, std::vector<LogRecord>& records) {
@@ -279,8 +287,7 @@ void ChecksumTable::clear_rows(RowRange rows, std::vector<LogRecord>& records) {
       const uint64_t block_index = row / geometry_.block_row_count;
       const uint64_t end = std::min(part.end, (block_index + 1) * geometry_.block_row_count);
       if (CacheSlot* const slot = find_slot(block_index); slot != nullptr && slot->block_index == block_index) {
-        std::fill_n(slot->get_entries().begin() + row % geometry_.block_row_count * layout_.data_count,
-                    (end - row) * layout_.data_count, 0);
+        std::fill_n(slot->get_entries().begin() + get_entry_index({row, 0}), (end - row) * layout_.data_count, 0);
       }
       row = end;
     }

@@ -54,9 +54,10 @@ class ChecksumTable {
   uint32_t compute_entry(BlockLocation location, const uint8_t* block) const {
     return ecvol::compute_entry(hash_, layout_.get_address(location), block);
   }
-  // A lookup misses the processor's cache twice. So a batch prefetches all its regions, and then all its entries.
+  // A lookup has three dependent cache misses. So a batch calls each of these for all its rows before the next one.
   void prefetch_region(uint64_t row) const;
-  void prefetch_entry(BlockLocation location);
+  void prefetch_slot(uint64_t row);
+  void prefetch_entry(BlockLocation location, bool is_for_change);
   // The caller holds the rows.
   void set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records);
   void clear_rows(RowRange rows, std::vector<LogRecord>& records);
@@ -150,19 +151,19 @@ class ChecksumTable {
   bool are_unverified_reads_allowed(uint64_t row) const;
 
  private:
-  struct Region {
+  struct alignas(64) Region {
     WriteVersion get_row_write_version(uint64_t row_index) const;
 
     WriteVersion write_version;
     std::vector<std::pair<uint8_t, WriteVersion>> row_write_versions;  // Of the rows that have another one.
-    bool is_write_version_loaded = false;
-    bool has_recomputation_request = false;
-    std::vector<uint8_t> discarded_rows;  // Indexes in the current copy.
     // The log's entries as (index, entry), the newest first, until the region is first used. Appending costs the load a
     // tenth of an insertion. Only the region's loading thread uses them during the load, and without the lock.
     std::vector<std::pair<uint32_t, uint32_t>> loaded_entries;
     RegionChanges changes;
     std::unique_ptr<RegionChanges> frozen_changes;  // Older. They are being merged.
+    std::vector<uint8_t> discarded_rows;            // Indexes in the current copy.
+    bool is_write_version_loaded = false;
+    bool has_recomputation_request = false;
   };
   struct LogRow {
     WriteVersion write_version;
@@ -195,6 +196,10 @@ class ChecksumTable {
   Shard& get_shard(uint64_t region) const { return shards_[region % shards_.size()]; }
   uint32_t get_index(BlockLocation location) const {
     return location.row % region_span_ * layout_.data_count + location.position;
+  }
+  // The index in its table block.
+  size_t get_entry_index(BlockLocation location) const {
+    return location.row % geometry_.block_row_count * layout_.data_count + location.position;
   }
   // The row of its region that holds a table block.
   uint64_t get_row_index(uint64_t block_index) const { return block_index % region_block_count_ / layout_.data_count; }

@@ -28,7 +28,9 @@ bool can_use_witnesses(const Array& array, const RowRead& read) {
          (read.published.is_empty() || array.overlay.is_row_flushed(read.row));
 }
 
-void compute_delta(const uint8_t* __restrict first, const uint8_t* __restrict second, uint8_t* __restrict delta) {
+[[gnu::target_clones("avx512f", "avx2", "default")]] void compute_delta(const uint8_t* __restrict first,
+                                                                        const uint8_t* __restrict second,
+                                                                        uint8_t* __restrict delta) {
   for (size_t index = 0; index < kBlockSize; ++index) delta[index] = first[index] ^ second[index];
 }
 
@@ -203,7 +205,10 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
                            {.deadline = context.get_io_deadline(), .deferred_reads = &deferred_reads});
     const std::vector<RowUpdate*> result_updates = std::exchange(read_updates, {});
     for (size_t index = 0; index < results.size(); ++index) {
-      if (index + 1 < results.size()) results[index + 1].prefetch_blocks(results[index + 1].first_choice);
+      if (index + 1 < results.size()) {
+        results[index + 1].prefetch_blocks(results[index + 1].first_choice);
+        result_updates[index + 1]->blocks.front().block.prefetch_start();
+      }
       RowRead& read = results[index];
       RowUpdate& update = *result_updates[index];
       const BitMask changed = get_changed_positions(layout, update);
@@ -226,6 +231,8 @@ Task<UnreadRows> add_parity(Array& array, Channels& channels, std::vector<RowUpd
         ++(apply_read(array, update, read, *parities, witnesses) ? modified_count : reconstructed_count);
         witnessed_count += update.witnessed_parities.is_empty() ? 0 : 1;
       }
+      // Their reference counts are in the processor's cache now.
+      for (const uint32_t position : read.present) read.blocks[position] = {};
     }
   }
   std::ranges::sort(failed_rows);

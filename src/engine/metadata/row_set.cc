@@ -124,8 +124,8 @@ uint64_t RowSet::load_word(Page page, uint64_t word_index) const {
   return word;
 }
 
-bool RowSet::contains(uint64_t row) const {
-  return !is_empty() && row < row_count_ &&
+bool RowSet::load_bit(uint64_t row) const {
+  return row < row_count_ &&
          (load_word(load_page(row / kPageRowCount), row / kWordBitCount) >> row % kWordBitCount & 1) != 0;
 }
 

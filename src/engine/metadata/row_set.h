@@ -25,7 +25,7 @@ class RowSet {
   RowSet& operator=(const RowSet&) = delete;
   ~RowSet();
 
-  bool contains(uint64_t row) const;
+  bool contains(uint64_t row) const { return !is_empty() && load_bit(row); }
   bool is_empty() const { return get_count() == 0; }
   uint64_t get_count() const { return count_.load(std::memory_order_acquire); }
   uint64_t count_range(RowRange range) const;
@@ -54,6 +54,7 @@ class RowSet {
   std::atomic_ref<uint64_t> get_word_reference(uint64_t word_index) const;
   std::atomic_ref<uint64_t> get_page_reference(uint64_t page_index) const;
   std::atomic_ref<uint64_t> get_part_count_reference(uint64_t part_index) const;
+  bool load_bit(uint64_t row) const;
   Page load_page(uint64_t page_index) const;
   uint64_t load_word(Page page, uint64_t word_index) const;
   // Calls `visit` with each page in `range` that is not empty, and with its rows in `range`, until that returns false.

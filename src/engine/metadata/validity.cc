@@ -98,10 +98,6 @@ BitMask Validity::get_mirrored_members(uint64_t row, BitMask slots) const {
   return members;
 }
 
-bool Validity::has_mark(uint32_t slot, RowMark mark, uint64_t row) const {
-  return get_mark_set(slot, mark).rows.contains(row);
-}
-
 uint64_t Validity::count_marks(uint32_t slot, RowMark mark, RowRange range) const {
   return get_mark_set(slot, mark).rows.count_range(range);
 }

@@ -93,7 +93,7 @@ class Validity {
   BitMask get_readable_members(uint64_t row, BitMask slots) const {
     return ((slots & layout_.get_all_members()) - get_invalid_members(row)) | get_mirrored_members(row, slots);
   }
-  bool has_mark(uint32_t slot, RowMark mark, uint64_t row) const;
+  bool has_mark(uint32_t slot, RowMark mark, uint64_t row) const { return get_mark_set(slot, mark).rows.contains(row); }
   uint64_t count_marks(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows.get_count(); }
   uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
   uint64_t count_bad_blocks() const;
