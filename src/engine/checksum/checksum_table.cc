@@ -243,8 +243,9 @@ void ChecksumTable::prefetch_region(uint64_t row) const {
   const std::optional<uint64_t> table_row = get_geometry().find_table_row(layout_, row);
   const uint64_t region = table_row ? get_stored_region(*table_row) : row / region_span_;
   __builtin_prefetch(&get_shard(region), 1);
-  for (size_t offset = 0; offset < sizeof(Region); offset += alignof(Region))
-    __builtin_prefetch(reinterpret_cast<const char*>(&regions_[region]) + offset);
+  __builtin_prefetch(&regions_[region].write_version);
+  __builtin_prefetch(&regions_[region].frozen_changes);
+  if (!table_row) regions_[region].changes.prefetch_map(get_index({row, 0}));
 }
 
 void ChecksumTable::prefetch_slot(uint64_t row) {
@@ -262,7 +263,7 @@ void ChecksumTable::prefetch_entry(BlockLocation location, bool is_for_change) {
   const CacheSlot* const slot = find_slot(block_index);
   const bool is_cached = slot != nullptr && slot->block_index == block_index;
   if (is_cached) __builtin_prefetch(&slot->get_entries()[get_entry_index(location)]);
-  if (!is_cached || is_for_change) regions_[region].changes.get_entries().prefetch(get_index(location));
+  if (!is_cached || is_for_change) regions_[region].changes.prefetch_entry(get_index(location));
 }
 
 void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records) {
@@ -369,7 +370,7 @@ std::optional<std::vector<BlockLocation>> ChecksumTable::list_or_freeze_changes(
   insert_loaded_entries(region);
   if (region.write_version.is_empty()) region.changes.forget_cleared_ranges();
   if (is_merge_required || !region.discarded_rows.empty() || region.changes.has_cleared_ranges() ||
-      region.changes.get_entries().size() > max_count) {
+      region.changes.count_entries() > max_count) {
     region.frozen_changes = std::make_unique<RegionChanges>(std::exchange(region.changes, {}));
     return std::nullopt;
   }

@@ -159,11 +159,11 @@ class ChecksumTable {
     // The log's entries as (index, entry), the newest first, until the region is first used. Appending costs the load a
     // tenth of an insertion. Only the region's loading thread uses them during the load, and without the lock.
     std::vector<std::pair<uint32_t, uint32_t>> loaded_entries;
-    RegionChanges changes;
     std::unique_ptr<RegionChanges> frozen_changes;  // Older. They are being merged.
     std::vector<uint8_t> discarded_rows;            // Indexes in the current copy.
     bool is_write_version_loaded = false;
     bool has_recomputation_request = false;
+    RegionChanges changes;  // Its cleared ranges complete the second cache line.
   };
   struct LogRow {
     WriteVersion write_version;

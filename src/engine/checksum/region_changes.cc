@@ -9,16 +9,25 @@ bool RegionChanges::is_cleared(uint32_t index) const {
   return range != cleared_ranges_.end() && range->begin <= index;
 }
 
+size_t RegionChanges::count_entries() const {
+  size_t count = 0;
+  for (const EntryMap& map : maps_) count += map.size();
+  return count;
+}
+
 std::optional<uint32_t> RegionChanges::find_entry(uint32_t index) const {
-  if (const auto entry = entries_.find(index); entry != entries_.end()) return entry->second;
+  const EntryMap& map = get_map(index);
+  if (const auto entry = map.find(index); entry != map.end()) return entry->second;
   return is_cleared(index) ? std::optional(0U) : std::nullopt;
 }
 
 std::optional<std::vector<uint32_t>> RegionChanges::list_indexes(size_t max_count) const {
-  if (entries_.size() > max_count) return std::nullopt;
+  if (count_entries() > max_count) return std::nullopt;
   std::vector<uint32_t> indexes;
-  for (const auto& [index, entry] : entries_) {
-    if (!is_cleared(index)) indexes.push_back(index);
+  for (const EntryMap& map : maps_) {
+    for (const auto& [index, entry] : map) {
+      if (!is_cleared(index)) indexes.push_back(index);
+    }
   }
   for (const IndexRange& range : cleared_ranges_) {
     if (indexes.size() + (range.end - range.begin) > max_count) return std::nullopt;
@@ -45,29 +54,34 @@ void RegionChanges::apply_to(uint32_t first_index, std::span<const std::span<uin
     const uint32_t end = std::min(range.end, first_index + entry_count);
     for (uint32_t index = std::max(range.begin, first_index); index < end; ++index) get_entry(index - first_index) = 0;
   }
-  if (entries_.size() < size_t{4} * entry_count) {
-    for (const auto& [index, entry] : entries_) {
-      if (index - first_index < entry_count) get_entry(index - first_index) = entry;
+  const uint32_t first_group = first_index / kGroupSize;
+  const uint32_t last_group = std::min((first_index + entry_count - 1) / kGroupSize, first_group + kMapCount - 1);
+  for (uint32_t group = first_group; group <= last_group; ++group) {
+    const EntryMap& map = maps_[group % kMapCount];
+    if (map.size() < size_t{4} * entry_count) {
+      for (const auto& [index, entry] : map) {
+        if (index - first_index < entry_count) get_entry(index - first_index) = entry;
+      }
+      continue;
     }
-    return;
-  }
-  for (uint32_t offset = 0; offset < entry_count; ++offset) {
-    if (const auto entry = entries_.find(first_index + offset); entry != entries_.end())
-      get_entry(offset) = entry->second;
+    for (uint32_t offset = 0; offset < entry_count; ++offset) {
+      if (const auto entry = map.find(first_index + offset); entry != map.end()) get_entry(offset) = entry->second;
+    }
   }
 }
 
 void RegionChanges::clear_range(uint32_t begin, uint32_t end) {
-  if (entries_.size() < end - begin) {
-    absl::erase_if(entries_, [&](const auto& entry) { return entry.first >= begin && entry.first < end; });
+  if (count_entries() < end - begin) {
+    for (EntryMap& map : maps_)
+      absl::erase_if(map, [&](const auto& entry) { return entry.first >= begin && entry.first < end; });
   } else {
-    for (uint32_t index = begin; index < end; ++index) entries_.erase(index);
+    for (uint32_t index = begin; index < end; ++index) get_map(index).erase(index);
   }
   add_older_cleared_range(begin, end);
 }
 
 void RegionChanges::add_older_entry(uint32_t index, uint32_t entry) {
-  if (!is_cleared(index)) entries_.try_emplace(index, entry);
+  if (!is_cleared(index)) get_map(index).try_emplace(index, entry);
 }
 
 void RegionChanges::add_older_cleared_range(uint32_t begin, uint32_t end) {
@@ -81,7 +95,9 @@ void RegionChanges::add_older_cleared_range(uint32_t begin, uint32_t end) {
 }
 
 void RegionChanges::add_older_changes(const RegionChanges& older) {
-  for (const auto& [index, entry] : older.entries_) add_older_entry(index, entry);
+  for (const EntryMap& map : older.maps_) {
+    for (const auto& [index, entry] : map) add_older_entry(index, entry);
+  }
   for (const IndexRange& range : older.cleared_ranges_) add_older_cleared_range(range.begin, range.end);
 }
 
