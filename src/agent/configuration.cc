@@ -52,6 +52,7 @@ Status store_timeout(const std::string& value, Duration& timeout) {
 
 Status store_value(const Assignment& assignment, Settings& settings) {
   const std::map<std::string_view, std::string*> text_settings = {
+      {"congestion_control", &settings.configuration.congestion_control},
       {kHostNameKey, &settings.configuration.host.name},
       {"tls_psk_file", &settings.tls.psk_file},
       {"tls_user", &settings.tls.user_name},
@@ -68,8 +69,10 @@ Status store_value(const Assignment& assignment, Settings& settings) {
   if (assignment.values.size() != 1) return {ErrorCode::kInvalidArgument, "expected a single value"};
   if (text_setting == text_settings.end())
     return store_timeout(assignment.values[0], settings.configuration.request_timeout);
-  *text_setting->second = assignment.values[0];
-  return {};
+  const Result<std::string> value =
+      assignment.key == "congestion_control" ? parse_congestion_control(assignment.values[0]) : assignment.values[0];
+  if (value.ok()) *text_setting->second = *value;
+  return value.status();
 }
 
 Status apply_assignment(const Assignment& assignment, Settings& settings) {

@@ -24,6 +24,7 @@ struct Configuration {
   nbd::HostIdentity host;
   std::vector<HostPort> controllers;
   std::shared_ptr<const nbd::TlsCredentials> tls_credentials;  // Null without TLS.
+  std::string congestion_control = kDefaultCongestionControl;
   Duration request_timeout = 120s;  // Requests fail with EIO when the controller has answered none for this long.
 };
 

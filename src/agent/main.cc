@@ -64,6 +64,7 @@ void add_listener_options(CLI::App& app, Arguments& arguments) {
   add_setting("--host-name", "host_name", "NAME", "This host's name in attachments (default: its host name)");
   add_setting("--request-timeout", "request_timeout", "DURATION",
               "Answer EIO when no controller has answered for this long (default: 120s)");
+  add_setting("--congestion-control", "congestion_control", "NAME", "The TCP congestion control (default: reno)");
   add_setting("--tls-psk-file", "tls_psk_file", "FILE", "Use TLS with a pre-shared key, from lines of USER:HEX_KEY");
   add_setting("--tls-user", "tls_user", "USER", "Selects the key, if the file has several");
   add_setting("--tls-ca-file", "tls_ca_file", "FILE", "Use TLS, and verify the controllers with this authority");
@@ -144,6 +145,7 @@ int run_service(Arguments arguments) {
   if (!loop.ok()) return report_error(loop.status(), kExitError);
   prctl(PR_SET_DUMPABLE, 0);  // A core dump would contain keys and a guest's data.
   raise_descriptor_limit();
+  set_congestion_control(configuration->congestion_control);
   const std::string& key = arguments.client_key;
   spdlog::set_default_logger(
       spdlog::stderr_logger_mt(key.empty() ? "listener" : "process " + key.substr(0, key.find('-'))));

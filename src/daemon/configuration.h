@@ -23,6 +23,7 @@ struct Configuration {
   std::vector<std::string> disks;
   std::string disk_psk_file;  // Empty connects to disk servers in plain text.
   std::string listen_address = "127.0.0.1:10809";
+  std::string congestion_control = kDefaultCongestionControl;
   std::string socket_path = kDefaultAdminSocketPath;
   std::string state_directory;           // Empty selects the directory of the admin socket.
   std::string http_address;              // Empty disables the monitoring listener.

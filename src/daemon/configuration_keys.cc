@@ -46,6 +46,8 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_list_setting("disks", configuration.disks),
       bind_setting("disk_psk_file", configuration.disk_psk_file, make_text_codec()),
       bind_setting("listen", configuration.listen_address, make_address_codec(/*is_empty_allowed=*/false)),
+      bind_setting("congestion_control", configuration.congestion_control,
+                   Codec<std::string>{parse_congestion_control, make_text_codec().format_value}),
       bind_setting("socket", configuration.socket_path, make_text_codec()),
       bind_setting("state_directory", configuration.state_directory, make_text_codec()),
       bind_setting("http_listen", configuration.http_address, make_address_codec(/*is_empty_allowed=*/true)),

@@ -451,6 +451,7 @@ Status run_daemon(ConfigurationSource source, Configuration configuration) {
   const sigset_t signals = get_handled_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   raise_descriptor_limit();
+  set_congestion_control(configuration.congestion_control);
   spdlog::set_level(configuration.log_level);
   Daemon daemon(std::move(source), std::move(configuration));
   ECVOL_RETURN_IF_ERROR(daemon.start_services());

@@ -54,6 +54,9 @@ void add_service_options(CLI::App& app, DiskServiceOptions& options) {
   bind_parsed_option(app, "--server", parse_domain_name, options.server_name, "The server that the disk fails with")
       ->type_name("NAME");
   bind_parsed_option(app, "--rack", parse_domain_name, options.rack_name, "That server's rack")->type_name("NAME");
+  add_parsed_option(app, "--congestion-control", parse_congestion_control, set_congestion_control,
+                    fmt::format("The TCP congestion control (default: {})", kDefaultCongestionControl))
+      ->type_name("NAME");
   add_thread_options(app, options);
 }
 

@@ -31,6 +31,16 @@ void set_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof(value));
 }
 
+std::string& get_congestion_control() {
+  static std::string& name = *new std::string(kDefaultCongestionControl);
+  return name;
+}
+
+// Returns an errno, or zero.
+int apply_congestion_control(int socket, const std::string& name) {
+  return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0 ? 0 : errno;
+}
+
 FileDescriptor create_socket(const SocketAddress& address) {
   return FileDescriptor(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
@@ -221,13 +231,23 @@ Task<Result<FileDescriptor>> connect_to(HostPort address, TimePoint deadline) {
   co_return make_system_error(ErrorCode::kUnavailable, error_number, "cannot connect to " + format_host_port(address));
 }
 
+Result<std::string> parse_congestion_control(std::string_view name) {
+  std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
+  const FileDescriptor probe = create_socket({.storage = {.ss_family = AF_INET}});
+  const int error_number = probe ? apply_congestion_control(probe.get(), lowercase_name) : errno;
+  if (error_number == 0) return lowercase_name;
+  if (!probe) return make_system_error(ErrorCode::kUnavailable, error_number, "cannot create a TCP socket");
+  return make_error(ErrorCode::kInvalidArgument, "the TCP congestion control '{}' is not in the sysctl net.ipv4.{}",
+                    absl::CHexEscape(lowercase_name),
+                    error_number == EPERM ? "tcp_allowed_congestion_control" : "tcp_available_congestion_control");
+}
+
+void set_congestion_control(std::string name) {
+  get_congestion_control() = std::move(name);
+}
+
 void configure_stream_socket(int socket) {
-  // Reno moves 50% more bulk data than BBR on a local network, whose pacing also adds to the tail latency.
-  constexpr std::string_view kCongestionControl = "reno";
-  if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size()) != 0 &&
-      errno == EOPNOTSUPP) {
-    return;
-  }
+  if (apply_congestion_control(socket, get_congestion_control()) == EOPNOTSUPP) return;
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   // Detects a vanished peer after 2 minutes. Keepalives do not run while data is unacknowledged.
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 120'000);

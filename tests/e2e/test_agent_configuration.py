@@ -40,6 +40,7 @@ def test_socket_selects_its_table_and_the_command_line_overrides_it(check_text):
     ("[sockets.default]\ncontrollers = [1]", "expected a string"),
     ("[sockets.default]\ncontrollers = a:1", "agent.toml:2: invalid TOML"),
     ("[sockets.default]\ncontrollers = 'a:1'\nrequest_timeout = 0", "not between 1s and 24h"),
+    ("[sockets.default]\ncontrollers = 'a:1'\ncongestion_control = 'x'", "3: congestion_control: the TCP congestion"),
     ("[sockets.default]\ncontrollers = 'a:1'\nhost_name = 'a b'", "host name"),
     ("[sockets.default]\ncontrollers = 'a:1'\ntls_user = 'alice'", "needs a PSK file"),
     ("[sockets.default]\ncontrollers = 'a:1'\ntls_psk_file = 'missing.psk'", "cannot read PSK file"),

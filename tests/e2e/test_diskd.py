@@ -166,6 +166,8 @@ def test_start_fails_for_a_device_that_is_in_use(devices):
     ('rack = "r 1"', 'rack = "r1"', None),
     ('rack = "r 1"', "", "diskd.toml:1: rack: --rack: invalid name 'r 1'"),
     ("", "bulk_threads = 65", "diskd.toml:6: bulk_threads"),
+    ('congestion_control = "reno"', "", None),
+    ('congestion_control = "x"', "", "diskd.toml:1: congestion_control: --congestion-control: the TCP congestion"),
     ("", "allow_remote = 1", "unknown key"),
     ("", "server = true", "expected a string"),
     ("", 'psk_file = ""', "--psk-file or its configuration key is required"),

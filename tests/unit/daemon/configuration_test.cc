@@ -91,6 +91,7 @@ TEST(ConfigurationTest, ErrorsNameTheLineKeyAndValue) {
   EXPECT_THAT(get_load_error("engine.io_timeout = 4500"), HasSubstr("above the maximum of \"1h\""));
   EXPECT_THAT(get_load_error("[volume.a]\nmax_bytes_per_second = 200"), HasSubstr("rate '200' needs a unit"));
   EXPECT_THAT(get_load_error("listen = ['a:1']"), HasSubstr("listen: the value is a list"));
+  EXPECT_THAT(get_load_error("congestion_control = 'x'"), HasSubstr(":1: congestion_control: the TCP congestion"));
   EXPECT_THAT(get_load_error("[[volume]]\nmax_iops = 1"), HasSubstr("volume: expected a string"));
   EXPECT_THAT(get_load_error("a = \n"), HasSubstr(":1: invalid TOML"));
   EXPECT_THAT(get_load_error("", {"resources.destage_thread_count=0"}), HasSubstr("0 is below the minimum of 1"));

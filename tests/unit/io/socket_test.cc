@@ -1,6 +1,8 @@
 #include "io/socket.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "unit/io/test_support.h"
 
@@ -35,6 +37,31 @@ TEST(SocketTest, ListensAndConnectsByHostName) {
   const HostPort address{"localhost", get_port(listener->address)};
   EXPECT_FALSE(listen_on(listener->address).ok());
   EXPECT_TRUE(loop.run_task(connect_to(address, kNoDeadline)).ok());
+}
+
+TEST(SocketTest, NamesAnUnknownCongestionControl) {
+  EXPECT_EQ(parse_congestion_control("Reno").value(), "reno");
+  for (const char* name : {"", "renault", "a-name-of-more-than-sixteen-bytes"}) {
+    EXPECT_THAT(get_message(parse_congestion_control(name).status()),
+                testing::HasSubstr(fmt::format("'{}' is not in the sysctl net.ipv4.tcp_available", name)));
+  }
+}
+
+TEST(SocketTest, ListeningAndConnectingSocketsUseTheCongestionControl) {
+  const std::string name = parse_congestion_control("cubic").value_or(parse_congestion_control("bbr").value_or(""));
+  if (name.empty()) GTEST_SKIP() << "the kernel allows neither cubic nor bbr";
+  for (const std::string& expected_name : {name, std::string(kDefaultCongestionControl)}) {
+    set_congestion_control(expected_name);
+    const Listener listener = listen_on("127.0.0.1:0", /*allow_remote=*/false).value();
+    const FileDescriptor client =
+        TestLoop().run_task(connect_to({"127.0.0.1", get_port(listener.address)}, kNoDeadline)).value();
+    for (const int socket : {listener.socket.get(), client.get()}) {
+      std::array<char, 32> actual_name{};
+      socklen_t length = actual_name.size();
+      getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, actual_name.data(), &length);
+      EXPECT_EQ(actual_name.data(), expected_name);
+    }
+  }
 }
 
 TEST(SocketTest, ReportsARefusedConnection) {
