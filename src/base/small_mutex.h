@@ -17,6 +17,8 @@ class SmallMutex {
   void unlock() {
     if (state_.exchange(State::kFree) == State::kContended) state_.notify_all();
   }
+  // A hint, which may be outdated at once.
+  bool is_locked() const { return state_.load(std::memory_order_relaxed) != State::kFree; }
 
  private:
   enum class State : uint32_t { kFree, kHeld, kContended };  // NOLINT(performance-enum-size): the size of a futex.

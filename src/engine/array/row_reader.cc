@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t kMaxMergedBlockCount = 64;
 constexpr Duration kMemberPollInterval = 10ms;
+constexpr Duration kLockPollInterval = 20us;
+// One of the locks of more rows may be held most of the time.
+constexpr size_t kMaxPolledRowCount = 32;
 constexpr Duration kLoadPollInterval = 100ms;
 // Decoding costs k reads, so under overload an early hedge would add to what made the disks late.
 constexpr int kHedgeDelayFactor = 4;
@@ -26,6 +29,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
   Task<std::vector<RowRead>> run() {
     while (!array_.context.scope.is_stopped()) {
+      if (is_lookup_blocked()) {
+        co_await sleep_for(kLockPollInterval);
+        continue;
+      }
       const TimePoint now = get_time();
       if (++round_ == 1) start_time_ = now;
       round_request_count_ = 0;
@@ -85,6 +92,12 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   static Task<> finish_deferred_rows(std::shared_ptr<RowReader> self) {
     for (RowRead& row : self->rows_) row.is_successful = !row.is_deferred;
     co_await self->run();
+  }
+
+  // The owner of a lock may have lost its CPU. A foreground thread that slept on it would delay all its requests.
+  bool is_lookup_blocked() const {
+    return channels_.get_traffic_class() == TrafficClass::kForeground && rows_.size() <= kMaxPolledRowCount &&
+           std::ranges::any_of(rows_, [this](const RowRead& row) { return array_.checksums.is_row_locked(row.row); });
   }
 
   Duration get_hedge_delay() const { return kHedgeDelayFactor * channels_.get_hedge_delay(); }

@@ -58,6 +58,8 @@ class ChecksumTable {
   void prefetch_region(uint64_t row) const;
   void prefetch_slot(uint64_t row);
   void prefetch_entry(BlockLocation location, bool is_for_change);
+  // Whether another thread holds the lock that a lookup of the row's entries takes.
+  bool is_row_locked(uint64_t row) const { return exists() && get_shard(row / region_span_).mutex.is_locked(); }
   // The caller holds the rows.
   void set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records);
   void clear_rows(RowRange rows, std::vector<LogRecord>& records);

@@ -57,6 +57,7 @@ class Channels {
   Channels(Context& context, Sessions& sessions, DiskConnector& connector, Executor& executor,
            TrafficClass traffic_class);
   Executor& get_executor() const { return executor_; }
+  TrafficClass get_traffic_class() const { return traffic_class_; }
   // Whether a request of this thread that was submitted by `time` is still unanswered.
   bool has_request_since(uint32_t slot, TimePoint time) const {
     return !channels_[slot].requests.empty() && channels_[slot].requests.front().start_time <= time;
