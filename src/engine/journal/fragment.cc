@@ -119,8 +119,7 @@ uint64_t FragmentHeader::get_group_block_count() const {
 
 Block encode_fragment_header(const KeyedHash& hash, const FragmentHeader& header, const Uuid& disk_uuid,
                              uint64_t offset) {
-  // The buffer is reused, and has the layout of the block. On Zen 3, memcpy() is many times slower if the target's
-  // offset in its page is a few bytes above the source's (journal/write-latency.md).
+  // A new buffer would be reallocated several times for each fragment.
   thread_local Encoder encoder;
   std::vector<uint8_t>& bytes = encoder.get_bytes();
   bytes.resize(sizeof(HeaderPrefix));

@@ -161,13 +161,14 @@ std::optional<FragmentPlacement> JournalSpace::place_fragment(uint32_t member_in
                                                               uint32_t floor) {
   const uint32_t block_count = 1 + header.get_payload_block_count();
   Member& member = members_[member_index];
-  const std::lock_guard lock(member.mutex);
+  const std::lock_guard lock(member.mutex.get_shard(header.stream));
   if (member.session_id == kNoSession || member.session_id != sessions_.get_session_id(member_index))
     return std::nullopt;
-  if (header.stream >= member.chains.size()) member.chains.resize(header.stream + 1);
-  Chain& chain = member.chains[header.stream];
-  FragmentPlacement placement{.member = member_index, .session_id = member.session_id, .disk_uuid = *member.disk_uuid};
+  Chain& chain = member.chains.at(header.stream);
+  FragmentPlacement placement{
+      .member = member_index, .stream = header.stream, .session_id = member.session_id, .disk_uuid = *member.disk_uuid};
   if (!chain.segment || chain.used_block_count + block_count > context_.layout.segment_block_count) {
+    const std::lock_guard allocation_lock(member.allocation_mutex);
     if (member.free_segments.size() <= floor) return std::nullopt;
     const std::optional<uint32_t> free_segment = take_free_segment(context_.layout, member.free_segments);
     if (!free_segment) return std::nullopt;
@@ -196,7 +197,7 @@ std::optional<FragmentPlacement> JournalSpace::place_fragment(uint32_t member_in
 
 void JournalSpace::finish_write(const FragmentPlacement& placement, bool is_successful) {
   Member& member = members_[placement.member];
-  const std::lock_guard lock(member.mutex);
+  const std::lock_guard lock(member.mutex.get_shard(placement.stream));
   if (member.disk_uuid != placement.disk_uuid) return;
   Segment& segment = member.segments[placement.segment];
   ECVOL_CHECK(segment.write_count > 0);

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/spinning_mutex.h"
+#include "base/sharded_mutex.h"
 #include "engine/journal/fragment.h"
 #include "engine/journal/segment_map.h"
 #include "engine/membership/membership.h"
@@ -19,6 +19,7 @@ using LiveSegments = std::map<uint32_t, JournalEnds>;
 
 struct FragmentPlacement {
   uint32_t member = 0;
+  uint32_t stream = 0;
   SessionId session_id = kNoSession;
   Uuid disk_uuid;
   uint32_t segment = 0;
@@ -128,13 +129,13 @@ class JournalSpace final : public JournalTracker {
   Notifier changed;
 
  private:
-  struct Segment {
+  struct alignas(64) Segment {
     JournalEnds ends;
     uint32_t write_count = 0;
     SegmentContent content;
     BitMask pending_jobs;
   };
-  struct Chain {
+  struct alignas(64) Chain {
     std::optional<uint32_t> segment;
     uint32_t used_block_count = 0;
     ChainPosition position;  // Of the next fragment.
@@ -143,7 +144,9 @@ class JournalSpace final : public JournalTracker {
     void end_chains();
     void add_free_segment(uint32_t segment);
 
-    mutable SpinningMutex mutex;
+    // A stream's shard suffices to read `disk_uuid`, and to use the stream's chain and the segments that it has taken.
+    mutable ShardedMutex mutex;
+    SpinningMutex allocation_mutex;  // With that shard, it permits taking a free segment.
     std::optional<Uuid> disk_uuid;  // Of the disk whose segments these are.
     std::atomic<SessionId> session_id = kNoSession;
     std::atomic<uint32_t> free_count = 0;
@@ -151,7 +154,7 @@ class JournalSpace final : public JournalTracker {
     // Chains take the last, so that the segments in use stay few and cached. Those with a pending job come first.
     std::deque<uint32_t> free_segments;
     std::vector<uint32_t> used_segments;
-    std::vector<Chain> chains;  // By stream.
+    std::vector<Chain> chains{2 * kMaxLaneCount};  // By stream.
     // The used segments of each disk that has left the member in this term. A recovery counts on them (J7).
     std::map<Uuid, LiveSegments> previous_segments;
   };

@@ -1,9 +1,10 @@
-// A disk that leaves its member and returns in the same term keeps its untrimmed fragments (J7).
+// No placement overwrites an untrimmed fragment, even on a disk that leaves its member and returns in the term (J7).
 #include "engine/journal/journal_space.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
+#include <thread>
 
 #include "unit/admission/virtual_time_executor.h"
 
@@ -56,6 +57,36 @@ TEST_F(ReturnedDiskSegmentTest, SegmentIsReusedOnlyAfterItsTrim) {
   EXPECT_FALSE(overwritten_segments.contains(live_segment));
   space.trim_journals({{.tail = 2}});
   EXPECT_EQ(fill_journal_region(), std::set{live_segment});
+}
+
+using ConcurrentPlacementTest = ReturnedDiskSegmentTest;
+
+TEST_F(ConcurrentPlacementTest, StreamsGetDisjointBlocksDuringTrims) {
+  constexpr uint32_t kStreamCount = 4;
+  connect_disk(1);
+  std::array<std::vector<uint64_t>, kStreamCount> offsets;
+  std::atomic<uint32_t> finished_count = 0;
+  const auto fill_segments = [&](uint32_t stream) {
+    const VirtualTimeExecutor thread_executor;
+    FragmentHeader header{.stream = stream, .width = 1, .records = {{.journal = stream}}};
+    while (const std::optional<FragmentPlacement> placement = space.place_fragment(0, header, /*floor=*/0)) {
+      offsets[stream].push_back(placement->offset);
+      space.finish_write(*placement, /*is_successful=*/true);
+    }
+    ++finished_count;
+  };
+  std::array<std::jthread, kStreamCount> threads;
+  for (uint32_t stream = 0; stream < kStreamCount; ++stream) threads[stream] = std::jthread(fill_segments, stream);
+  // These tails free no segment.
+  for (; finished_count != kStreamCount; std::this_thread::sleep_for(50us))
+    space.trim_journals(std::vector<JournalState>(kStreamCount));
+
+  std::set<uint64_t> distinct_offsets;
+  for (const std::vector<uint64_t>& stream_offsets : offsets) {
+    for (const uint64_t offset : stream_offsets) ASSERT_TRUE(distinct_offsets.insert(offset).second) << offset;
+  }
+  space.trim_journals(std::vector<JournalState>(kStreamCount, {.tail = 1}));
+  EXPECT_EQ(distinct_offsets.size(), fill_journal_region().size() * context.layout.segment_block_count);
 }
 
 }  // namespace
