@@ -353,6 +353,11 @@ bool is_serving(const SetStatus& status) {
   return status.is_active && status.state != SetState::kRecovering;
 }
 
+bool is_owner(const SetStatus& status) {
+  return is_serving(status) &&
+         std::ranges::count(status.members, true, &MemberStatus::is_reachable) > status.parity_count;
+}
+
 std::string format_count(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }

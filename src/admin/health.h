@@ -37,6 +37,10 @@ Json encode_status(const SetStatus& status);
 // Whether the controller answers tenants' requests.
 bool is_serving(const SetStatus& status);
 
+// Whether it also reaches more than p members, so that a takeover would have deposed it. One that reaches fewer has no
+// lease, and may be cut off from a set that another controller serves.
+bool is_owner(const SetStatus& status);
+
 // For example "1 disk" or "2 disks".
 std::string format_count(uint64_t count, std::string_view noun);
 

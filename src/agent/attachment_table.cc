@@ -48,6 +48,9 @@ void AttachmentTable::end_migration() {
 
 Task<Result<Attachment*>> AttachmentTable::acquire_attachment(std::string volume, bool is_read_only,
                                                               TimePoint deadline) {
+  const Result<std::string> set_name = co_await controllers_.find_set(
+      {.volume = volume, .deadline = deadline, .is_cancelled = [this] { return has_process_ended_; }});
+  if (!set_name.ok()) co_return set_name.status();
   const nbd::AttachmentRequest request{.operation = nbd::AttachmentOperation::kAttach,
                                        .volume = std::move(volume),
                                        .id = generate_attachment_id(),
@@ -55,27 +58,28 @@ Task<Result<Attachment*>> AttachmentTable::acquire_attachment(std::string volume
                                        .guest = guest_.uuid,
                                        .is_incoming = claim_incoming_marker(),
                                        .is_read_only = is_read_only};
-  Result<Attachment*> attachment = co_await try_attach(request, deadline);
+  Result<Attachment*> attachment = co_await try_attach(*set_name, request, deadline);
   if (!absl::IsPermissionDenied(attachment.status()) || is_read_only) co_return attachment;
   const TimePoint retry_deadline = std::min(get_time() + kRefusalRetryDuration, deadline);
   // The holder may be a process of this host whose worker was killed.
-  (co_await sweep_attachments(controllers_, retry_deadline)).IgnoreError();
+  (co_await sweep_attachments(controllers_, *set_name, retry_deadline)).IgnoreError();
   for (Duration delay = kMinRefusalRetryDelay;
        absl::IsPermissionDenied(attachment.status()) && get_time() + delay < retry_deadline && !has_process_ended_;
        delay = std::min(2 * delay, kMaxRefusalRetryDelay)) {
     co_await sleep_for(delay);
-    attachment = co_await try_attach(request, deadline);
+    attachment = co_await try_attach(*set_name, request, deadline);
   }
   co_return attachment;
 }
 
-Task<Result<Attachment*>> AttachmentTable::try_attach(nbd::AttachmentRequest request, TimePoint deadline) {
+Task<Result<Attachment*>> AttachmentTable::try_attach(std::string set_name, nbd::AttachmentRequest request,
+                                                      TimePoint deadline) {
   if (!co_await lock_operations(deadline))
     co_return Status(ErrorCode::kDeadlineExceeded, "no active controller answers an earlier operation of this process");
   const Result<std::vector<nbd::AttachmentEntry>> entries = co_await controllers_.run_operation(
-      {.deadline = deadline, .is_cancelled = [this] { return has_process_ended_; }}, request);
+      {.deadline = deadline, .is_cancelled = [this] { return has_process_ended_; }, .set_name = set_name}, request);
   if (absl::IsDeadlineExceeded(entries.status())) {
-    undo_attach(std::move(request));
+    undo_attach(std::move(set_name), std::move(request));
     co_return entries.status();
   }
   unlock_operations();
@@ -99,9 +103,9 @@ Attachment& AttachmentTable::add_entry(const nbd::AttachmentRequest& request, co
 }
 
 // The caller has locked the operations. Only a repetition tells whether an unanswered `attach` has stored an entry.
-DetachedTask AttachmentTable::undo_attach(nbd::AttachmentRequest request) {
-  const Result<std::vector<nbd::AttachmentEntry>> entries =
-      co_await controllers_.run_operation({.is_cancelled = [this] { return has_process_ended_; }}, request);
+DetachedTask AttachmentTable::undo_attach(std::string set_name, nbd::AttachmentRequest request) {
+  const Result<std::vector<nbd::AttachmentEntry>> entries = co_await controllers_.run_operation(
+      {.is_cancelled = [this] { return has_process_ended_; }, .set_name = set_name}, request);
   if (entries.ok()) add_entry(request, entries->front());
   unlock_operations();
   detach_unneeded();

@@ -53,9 +53,9 @@ class AttachmentTable {
 
  private:
   bool claim_incoming_marker() const;
-  Task<Result<Attachment*>> try_attach(nbd::AttachmentRequest request, TimePoint deadline);
+  Task<Result<Attachment*>> try_attach(std::string set_name, nbd::AttachmentRequest request, TimePoint deadline);
   Attachment& add_entry(const nbd::AttachmentRequest& request, const nbd::AttachmentEntry& entry);
-  DetachedTask undo_attach(nbd::AttachmentRequest request);
+  DetachedTask undo_attach(std::string set_name, nbd::AttachmentRequest request);
   DetachedTask detach_unneeded();
   Task<bool> lock_operations(TimePoint deadline);
   void unlock_operations();

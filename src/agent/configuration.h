@@ -22,7 +22,8 @@ struct ConfigurationSource {
 
 struct Configuration {
   nbd::HostIdentity host;
-  std::vector<HostPort> controllers;
+  // The controllers, by the name of their set. Without a fleet there is one set, whose name is empty.
+  std::map<std::string, std::vector<HostPort>> sets;
   std::shared_ptr<const nbd::TlsCredentials> tls_credentials;  // Null without TLS.
   std::string congestion_control = kDefaultCongestionControl;
   Duration request_timeout = 120s;  // Requests fail with EIO when the controller has answered none for this long.

@@ -7,6 +7,8 @@
 #include <algorithm>
 
 #include "base/notifier.h"
+#include "base/task_group.h"
+#include "nbd/export_name.h"
 
 namespace ecvol::agent {
 namespace {
@@ -18,7 +20,15 @@ constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kMinAttemptDelay = 20ms;
 constexpr Duration kMaxAttemptDelay = 500ms;
 constexpr Duration kCancellationPollInterval = 50ms;
+// When one set has answered, the others get this long to list the same name, or their own volumes.
+constexpr Duration kOtherSetsTimeout = 1s;
 constexpr Duration kReloadInterval = 1s;
+
+// Empty if `volume` has no identity.
+std::string get_set_uuid(const std::string& volume) {
+  const std::string identity = parse_export_name(volume).value_or(ExportName()).identity;
+  return identity.substr(0, identity.find(':'));
+}
 
 struct Candidate {
   HostPort address;
@@ -73,6 +83,14 @@ Task<Result<ControllerConnection>> negotiate_export(FileDescriptor socket, HostP
   co_return ControllerConnection{*std::move(client), format_host_port(address)};
 }
 
+// Lowers `end_time` when `listing` has succeeded.
+Task<Result<std::vector<std::string>>> limit_other_sets(Task<Result<std::vector<std::string>>> listing,
+                                                        TimePoint& end_time) {
+  Result<std::vector<std::string>> replies = co_await listing;
+  if (replies.ok()) end_time = std::min(end_time, get_time() + kOtherSetsTimeout);
+  co_return replies;
+}
+
 // Runs a handshake that ends without a transmission phase.
 template <typename T>
 Task<Result<T>> run_handshake(FileDescriptor socket, nbd::ClientTls tls,
@@ -89,24 +107,100 @@ Task<Result<T>> run_handshake(FileDescriptor socket, nbd::ClientTls tls,
 }  // namespace
 
 // A worker runs as long as its guest, so it reads changed addresses and renewed certificates again.
-std::vector<HostPort> Controllers::find_controllers(const std::string& /*volume*/) {
-  if (get_time() < load_time_ + kReloadInterval) return configuration_.controllers;
+void Controllers::reload_configuration() {
+  if (get_time() < load_time_ + kReloadInterval) return;
   load_time_ = get_time();
   Result<Configuration> loaded = load_configuration(source_);
   if (std::exchange(load_status_, loaded.status()) != loaded.status() && !loaded.ok())
     spdlog::warn("keeping the previous configuration: {}", get_message(loaded.status()));
   if (loaded.ok()) {
     loaded->host = configuration_.host;  // The existing attachments are stored under it.
+    // A file that is being rewritten may lack a set, whose volumes would then seem deleted.
+    for (const auto& [uuid, name] : set_names_) loaded->sets.try_emplace(name, configuration_.sets[name]);
     configuration_ = *std::move(loaded);
   }
-  return configuration_.controllers;
+}
+
+std::vector<std::string> Controllers::list_set_names() {
+  reload_configuration();
+  std::vector<std::string> names;
+  names.reserve(configuration_.sets.size());
+  for (const auto& [name, controllers] : configuration_.sets) names.push_back(name);
+  return names;
+}
+
+std::optional<std::string> Controllers::get_known_set(const std::string& volume) const {
+  if (configuration_.sets.contains("")) return "";
+  const auto entry = set_names_.find(get_set_uuid(volume));
+  return entry == set_names_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::vector<HostPort> Controllers::find_controllers(const std::string& volume) {
+  reload_configuration();
+  const std::optional<std::string> set_name = get_known_set(volume);
+  return set_name ? configuration_.sets.at(*set_name) : std::vector<HostPort>();
+}
+
+struct Controllers::VolumeLookup {
+  std::map<std::string, std::string> matches;  // The names of the sets, by their UUIDs.
+  TimePoint end_time = kNoDeadline;
+};
+
+Task<Status> Controllers::ask_set_for_volume(SearchOptions search, VolumeLookup& lookup) {
+  search.is_cancelled = [&lookup, is_cancelled = std::move(search.is_cancelled)] {
+    return get_time() >= lookup.end_time || (is_cancelled && is_cancelled());
+  };
+  const std::string set_name = search.set_name.value_or("");
+  const nbd::AttachmentRequest request{.operation = nbd::AttachmentOperation::kFind, .volume = search.volume};
+  const Result<std::vector<nbd::AttachmentEntry>> entries = co_await run_operation(std::move(search), request);
+  if (!entries.ok())
+    co_return make_error(entries.status().code(), "set {}: {}", set_name, get_message(entries.status()));
+  if (entries->empty()) co_return Status();
+  lookup.matches.emplace(get_set_uuid(entries->front().volume), set_name);
+  const Duration timeout = get_set_uuid(request.volume).empty() ? kOtherSetsTimeout : Duration::zero();
+  lookup.end_time = std::min(lookup.end_time, get_time() + timeout);
+  co_return Status();
+}
+
+Task<Result<std::string>> Controllers::find_set(SearchOptions search) {
+  const std::vector<std::string> names = list_set_names();
+  if (!search.set_name) search.set_name = get_known_set(search.volume);
+  if (search.set_name) co_return *search.set_name;
+  VolumeLookup lookup;
+  std::vector<Task<Status>> questions;
+  search.excluded_address.clear();
+  for (const std::string& name : names) {
+    search.set_name = name;
+    questions.push_back(ask_set_for_volume(search, lookup));
+  }
+  const Status status = co_await run_all_checked(std::move(questions));
+  if (lookup.matches.empty()) {
+    if (status.ok())
+      co_return make_error(ErrorCode::kNotFound, "no set has a volume '{:.200}' for this host", search.volume);
+    co_return status;
+  }
+  const auto& [uuid, name] = *lookup.matches.begin();
+  if (lookup.matches.size() > 1) {
+    const std::string& other_name = lookup.matches.rbegin()->second;
+    co_return make_error(
+        ErrorCode::kPermissionDenied,
+        "the sets {} and {} each have a volume '{:.200}'; open the NAME@IDENTITY of `ecvol volume show`",
+        std::min(name, other_name), std::max(name, other_name), search.volume);
+  }
+  if (configuration_.sets.contains(name)) set_names_[uuid] = name;
+  co_return name;
 }
 
 template <typename T>
 Task<Result<T>> Controllers::ask_controllers(SearchOptions search, Attempt<T> attempt) {
+  const Result<std::string> set_name = co_await find_set(search);
+  if (!set_name.ok()) co_return set_name.status();
+  const auto set = configuration_.sets.find(*set_name);
+  if (set == configuration_.sets.end())
+    co_return make_error(ErrorCode::kDeadlineExceeded, "the fleet no longer has set {}", *set_name);
   const auto state = std::make_shared<Search<T>>();
   std::vector<Candidate>& candidates = state->candidates;
-  for (const HostPort& address : find_controllers(search.volume)) {
+  for (const HostPort& address : set->second) {
     if (format_host_port(address) != search.excluded_address) candidates.push_back({.address = address});
   }
   for (Candidate& candidate : candidates) try_candidate(state, candidate, attempt, configuration_.tls_credentials);
@@ -160,10 +254,21 @@ Task<Result<std::vector<std::string>>> Controllers::exchange_option(SearchOption
 }
 
 Task<Result<std::vector<std::string>>> Controllers::list_exports(SearchOptions search) {
-  Result<std::vector<std::string>> names =
-      co_await exchange_option(std::move(search), nbd::kOptList, "", nbd::kRepServer);
-  if (!names.ok()) co_return names;
-  for (std::string& name : *names) name = nbd::FieldReader(name).read_string();
+  using Names = Result<std::vector<std::string>>;
+  TimePoint end_time = kNoDeadline;
+  search.is_cancelled = [&end_time] { return get_time() >= end_time; };
+  std::vector<Task<Names>> listings;
+  for (const std::string& name : list_set_names()) {
+    search.set_name = name;
+    listings.push_back(limit_other_sets(exchange_option(search, nbd::kOptList, "", nbd::kRepServer), end_time));
+  }
+  const std::vector<Names> results = co_await run_all(std::move(listings));
+  if (end_time == kNoDeadline) co_return results.front();
+  std::vector<std::string> names;
+  for (const Names& replies : results) {
+    for (const std::string& reply : replies.value_or(std::vector<std::string>()))
+      names.push_back(nbd::FieldReader(reply).read_string());
+  }
   co_return names;
 }
 

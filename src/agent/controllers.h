@@ -13,6 +13,7 @@ struct SearchOptions {
   TimePoint deadline = kNoDeadline;
   std::function<bool()> is_cancelled;  // Optional, and polled.
   std::string excluded_address;
+  std::optional<std::string> set_name;  // The default is the set of `volume`.
 };
 
 struct ControllerConnection {
@@ -31,6 +32,10 @@ class Controllers {
 
   const Configuration& get_configuration() const { return configuration_; }
 
+  std::vector<std::string> list_set_names();
+  // The name of the set to search. A plain volume name that two sets have gives kPermissionDenied.
+  Task<Result<std::string>> find_set(SearchOptions search);
+
   Task<Result<ControllerConnection>> connect_to_export(SearchOptions search, NbdClientOptions options);
   Task<Result<nbd::NegotiatedExport>> query_export(SearchOptions search, std::string export_name);
   Task<Result<std::vector<std::string>>> list_exports(SearchOptions search);
@@ -41,6 +46,13 @@ class Controllers {
   template <typename T>
   using Attempt = std::function<Task<Result<T>>(FileDescriptor socket, HostPort address, nbd::ClientTls tls)>;
 
+  struct VolumeLookup;
+
+  void reload_configuration();
+  // Answers without a search: without a fleet, or if the identity in `volume` is of a set that was found earlier.
+  std::optional<std::string> get_known_set(const std::string& volume) const;
+  Task<Status> ask_set_for_volume(SearchOptions search, VolumeLookup& lookup);
+  // Empty unless the volume's set is known.
   std::vector<HostPort> find_controllers(const std::string& volume);
   template <typename T>
   Task<Result<T>> ask_controllers(SearchOptions search, Attempt<T> attempt);
@@ -51,6 +63,7 @@ class Controllers {
   Configuration configuration_;
   TimePoint load_time_ = get_time();
   Status load_status_;
+  std::map<std::string, std::string> set_names_;  // By the set's UUID.
 };
 
 }  // namespace ecvol::agent

@@ -140,7 +140,7 @@ Task<Status> run_listener(ListenerOptions options, Configuration configuration) 
   for (Status last_status;;) {
     const TimePoint next_sweep_time = get_time() + kSweepInterval;
     workers.remove_stale_sockets();
-    const Status status = co_await sweep_attachments(controllers, next_sweep_time);
+    const Status status = co_await sweep_all_sets(controllers, next_sweep_time);
     if (std::exchange(last_status, status).code() != status.code() && !status.ok())
       spdlog::warn("cannot check this host's attachments: {}", get_message(status));
     co_await sleep_until(next_sweep_time);

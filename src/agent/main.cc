@@ -58,8 +58,10 @@ void add_listener_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--listen", source.socket_path, "The Unix socket for the clients")->type_name("SOCKET");
   add_setting("--controller", "controllers", "HOST:PORT",
               "The NBD address of a controller of the set; may be repeated");
+  add_setting("--fleet", "fleet", "FILE", "Serve the volumes of all sets in this fleet.toml instead");
   app.add_option("--config", source.file_path,
-                 fmt::format("The TOML configuration (default without --controller: {})", kDefaultConfigurationPath))
+                 fmt::format("The TOML configuration (default without --controller and --fleet: {})",
+                             kDefaultConfigurationPath))
       ->type_name("FILE");
   add_setting("--host-name", "host_name", "NAME", "This host's name in attachments (default: its host name)");
   add_setting("--request-timeout", "request_timeout", "DURATION",
@@ -119,7 +121,10 @@ int run_grow_command(const GrowOptions& options) {
 
 void print_configuration(const Configuration& configuration) {
   fmt::print("host: {} (machine id {})\n", configuration.host.name, configuration.host.machine_id);
-  for (const HostPort& address : configuration.controllers) fmt::print("controller: {}\n", format_host_port(address));
+  for (const auto& [name, controllers] : configuration.sets) {
+    for (const HostPort& address : controllers)
+      fmt::print("controller: {}{}\n", format_host_port(address), name.empty() ? "" : " of set " + name);
+  }
   fmt::print("TLS: {}\nrequest timeout: {} s\n", configuration.tls_credentials != nullptr ? "yes" : "no",
              to_seconds(configuration.request_timeout));
 }
@@ -133,7 +138,7 @@ int run_service(Arguments arguments) {
   ConfigurationSource& source = arguments.listener.source;
   if (source.socket_path.empty())
     return report_error({ErrorCode::kInvalidArgument, "--listen is required"}, kExitUsage);
-  if (source.file_path.empty() && !source.overrides.contains("controllers"))
+  if (source.file_path.empty() && !source.overrides.contains("controllers") && !source.overrides.contains("fleet"))
     source.file_path = kDefaultConfigurationPath;
   Result<Configuration> configuration = load_configuration(source);
   if (!configuration.ok()) return report_error(configuration.status(), kExitUsage);
@@ -162,7 +167,7 @@ int run_service(Arguments arguments) {
 
 int run_program(int argument_count, char** argument_values) {
   Arguments arguments{.listener = {.command_line = {argument_values, argument_values + argument_count}}};
-  CLI::App app("Serves the volumes of a set to this host's guests and programs, and hides the failover of controllers.",
+  CLI::App app("Serves the volumes of a set or a fleet to this host's guests and programs, and hides failovers.",
                "ecvol-agent");
   app.set_version_flag("--version", "ecvol-agent " ECVOL_VERSION);
   app.footer(

@@ -5,12 +5,14 @@
 #include <algorithm>
 
 #include "agent/client_process.h"
+#include "base/task_group.h"
 
 namespace ecvol::agent {
 
-Task<Status> sweep_attachments(Controllers& controllers, TimePoint deadline) {
+Task<Status> sweep_attachments(Controllers& controllers, std::string set_name, TimePoint deadline) {
+  const SearchOptions search{.deadline = deadline, .set_name = std::move(set_name)};
   const Result<std::vector<nbd::AttachmentEntry>> entries =
-      co_await controllers.run_operation({.deadline = deadline}, {.operation = nbd::AttachmentOperation::kList});
+      co_await controllers.run_operation(search, {.operation = nbd::AttachmentOperation::kList});
   if (!entries.ok()) co_return entries.status();
   const std::string boot_id = read_boot_id();
   if (boot_id.empty()) co_return Status(ErrorCode::kUnavailable, "cannot read the boot id");
@@ -25,10 +27,17 @@ Task<Status> sweep_attachments(Controllers& controllers, TimePoint deadline) {
     }
     const nbd::AttachmentRequest request{
         .operation = nbd::AttachmentOperation::kDetach, .volume = entry.volume, .id = entry.id};
-    ECVOL_CO_RETURN_IF_ERROR((co_await controllers.run_operation({.deadline = deadline}, request)).status());
+    ECVOL_CO_RETURN_IF_ERROR((co_await controllers.run_operation(search, request)).status());
     spdlog::info("{}: detached {}, because process {} has ended", entry.volume, entry.id, entry.process.pid);
   }
   co_return Status();
+}
+
+Task<Status> sweep_all_sets(Controllers& controllers, TimePoint deadline) {
+  std::vector<Task<Status>> sweeps;
+  for (const std::string& name : controllers.list_set_names())
+    sweeps.push_back(sweep_attachments(controllers, name, deadline));
+  return run_all_checked(std::move(sweeps));
 }
 
 }  // namespace ecvol::agent

@@ -21,6 +21,8 @@ int run_application(int argument_count, char** arguments, const std::string& ver
   add_common_options(app, context);
   add_socket_option(app, context)->envname("ECVOL_SOCKET");
   add_credentials_option(app, context)->envname("ECVOL_CREDENTIALS");
+  add_fleet_option(app, context)->envname("ECVOL_FLEET");
+  add_set_option(app, context);
 
   // Each cli/<topic>_command.h declares one `void add_<topic>_commands(CLI::App&, CommandContext&)`.
   add_status_commands(app, context);

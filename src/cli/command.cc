@@ -2,6 +2,7 @@
 
 #include "admin/default_socket.h"
 #include "base/units.h"
+#include "cli/fleet_client.h"
 #include "command_line/parsed_option.h"
 
 namespace ecvol {
@@ -44,6 +45,8 @@ CLI::App& add_command(CLI::App& parent, CommandContext& context, const CommandDe
 CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
                             CommandAction action) {
   CLI::App& command = add_command(parent, context, description, [&context, action = std::move(action)]() -> Status {
+    if (context.locate_set) ECVOL_RETURN_IF_ERROR(context.locate_set());
+    if (!context.set_name.empty()) ECVOL_RETURN_IF_ERROR(select_set_controller(context));
     if (context.socket_path == kDefaultAdminSocketPath) {
       Result<std::string> path = find_default_socket(context.socket_path);
       ECVOL_RETURN_IF_ERROR(path.status());
@@ -53,6 +56,8 @@ CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const Com
   });
   add_socket_option(command, context);
   add_credentials_option(command, context);
+  add_fleet_option(command, context);
+  add_set_option(command, context);
   return command;
 }
 
@@ -104,6 +109,19 @@ CLI::Option* add_socket_option(CLI::App& command, CommandContext& context) {
 CLI::Option* add_credentials_option(CLI::App& command, CommandContext& context) {
   return command.add_option("--credentials", context.credentials_directory, "The output of `ecvol certificate issue`")
       ->type_name("DIRECTORY");
+}
+
+CLI::Option* add_fleet_option(CLI::App& command, CommandContext& context) {
+  return command
+      .add_option("--fleet", context.fleet_path, fmt::format("The fleet's file (default: {})", kDefaultFleetPath))
+      ->type_name("FILE");
+}
+
+// An empty name, as from a failed `fleet volume find`, must not select the local socket.
+void add_set_option(CLI::App& command, CommandContext& context) {
+  command.add_option("--set", context.set_name, "Use the active controller of this set of the fleet")
+      ->type_name("NAME")
+      ->check([](const std::string& name) { return name.empty() ? "the set's name is empty" : ""; });
 }
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,

@@ -31,6 +31,9 @@ struct CommandContext {
 
   std::string socket_path = kDefaultAdminSocketPath;
   std::string credentials_directory{};
+  std::string fleet_path{};
+  std::string set_name{};  // If set, an admin command goes to this set of the fleet, and not to `socket_path`.
+  std::function<Status()> locate_set{};  // Optional. It precedes an admin command, and sets `set_name`.
   bool is_json = false;
   std::optional<Duration> timeout;
   int exit_code = kExitSuccess;  // A command sets it only if its result has exit codes of its own.
@@ -51,7 +54,7 @@ CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std
 // std::shared_ptr that `action` captures.
 CLI::App& add_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
                       CommandAction action);
-// Also adds --socket and --credentials.
+// Also adds --socket, --credentials, --fleet and --set.
 CLI::App& add_admin_command(CLI::App& parent, CommandContext& context, const CommandDescription& description,
                             CommandAction action);
 // Adds a command that sends one admin request. Its options fill `arguments`.
@@ -72,6 +75,8 @@ int report_parse_error(const CLI::App& app, const CLI::ParseError& error, std::s
 void add_common_options(CLI::App& command, CommandContext& context);
 CLI::Option* add_socket_option(CLI::App& command, CommandContext& context);
 CLI::Option* add_credentials_option(CLI::App& command, CommandContext& context);
+CLI::Option* add_fleet_option(CLI::App& command, CommandContext& context);
+void add_set_option(CLI::App& command, CommandContext& context);
 // Options in the syntax of base/units.h. A malformed value is a usage error.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::function<void(uint64_t)> store_value,
                              const std::string& description);

@@ -1,6 +1,7 @@
 #include "cli/fleet_command.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 
 #include <atomic>
@@ -10,6 +11,10 @@
 
 #include "admin/health.h"
 #include "base/units.h"
+#include "cli/fleet_client.h"
+#include "cli/fleet_server_command.h"
+#include "cli/fleet_setup_command.h"
+#include "cli/fleet_volume_command.h"
 #include "cli/text.h"
 
 namespace ecvol {
@@ -84,11 +89,60 @@ bool is_fleet_healthy(const std::vector<Result<SetStatus>>& statuses) {
       statuses, [&](const auto& status) { return status.ok() && healthy_set_uuids.contains(status->set_uuid); });
 }
 
+Json encode_report(const SetReport& report) {
+  Json document = report.status.ok() ? encode_status(*report.status) : encode_error(report.status.status());
+  document["name"] = report.set->name;
+  document.emplace("state", "down");
+  for (size_t rank = 0; rank < report.controllers.size(); ++rank) {
+    const Result<SetStatus>& status = report.controllers[rank];
+    document["controllers"].push_back({{"server", report.set->controllers[rank].server},
+                                       {"is_active", report.status.ok() && rank == report.active_rank},
+                                       {"state", status.ok() ? get_name(status->state) : "unknown"}});
+  }
+  return document;
+}
+
+// The active one has an asterisk, and those that do not answer are in parentheses.
+std::string format_controllers(const Json& controllers) {
+  return absl::StrJoin(controllers, " ", [](std::string* text, const Json& controller) {
+    const std::string server = controller.at("server");
+    *text +=
+        controller.at("state") == "unknown" ? "(" + server + ")" : server + (controller.at("is_active") ? "*" : "");
+  });
+}
+
+Status report_fleet_sets(CommandContext& context) {
+  const Result<FleetClient> client = FleetClient::create(context, context.timeout.value_or(kFleetQueryTimeout));
+  ECVOL_RETURN_IF_ERROR(client.status());
+  Json document = Json::array();
+  TableRows rows = {{"SET", "CONTROLLERS", "STATE", "TOLERATES", "VOLUMES", "FREE", "WRITES/S", "DETAIL"}};
+  std::map<std::string, size_t> state_counts;
+  for (const SetReport& report : client->query_sets({.awaits_standbys = true})) {
+    const Result<SetStatus>& status = report.status;
+    document.push_back(encode_report(report));
+    std::vector<std::string>& row =
+        rows.emplace_back(status.ok() ? format_row(report.set->name, *status)
+                                      : std::vector<std::string>{report.set->name, "", "down", "-", "-", "-",
+                                                                 get_message(status.status())});
+    row[1] = format_controllers(document.back().at("controllers"));
+    row.insert(row.end() - 1, status.ok() ? fmt::format("{:.0f}", status->recent_writes_per_second) : "-");
+    ++state_counts[row[2]];
+    if (!status.ok() || get_health_exit_status(*status) != HealthExitStatus::kHealthy) context.exit_code = kExitError;
+  }
+  std::string summary = format_count(document.size(), "set");
+  for (const auto& [state, count] : state_counts) summary += fmt::format(", {} {}", count, state);
+  context.print_result(document, format_table(rows) + "\n\n" + summary);
+  return {};
+}
+
 Status run_fleet_status(CommandContext& context, FleetOptions options) {
+  if (options.endpoints.empty() && options.list_path.empty() &&
+      (!context.fleet_path.empty() || access(kDefaultFleetPath, F_OK) == 0))
+    return report_fleet_sets(context);
   if (!options.list_path.empty()) ECVOL_RETURN_IF_ERROR(read_endpoints(options.list_path, options.endpoints));
   if (options.endpoints.empty()) {
     context.exit_code = kExitUsage;
-    return make_error(ErrorCode::kInvalidArgument, "no ENDPOINT is given, directly or through --file");
+    return make_error(ErrorCode::kInvalidArgument, "no ENDPOINT is given, directly or through --file, and no --fleet");
   }
   const auto statuses = query_controllers(options.endpoints, context);
   Json document = Json::array();
@@ -116,16 +170,20 @@ Status run_fleet_status(CommandContext& context, FleetOptions options) {
 }  // namespace
 
 void add_fleet_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& group = add_command_group(app, "fleet", "Show many sets at once");
+  CLI::App& group = add_command_group(app, "fleet", "Set up, show and operate the sets of a fleet.toml");
   const auto options = std::make_shared<FleetOptions>();
-  CLI::App& command = add_command(group, context,
-                                  {"status", "Query controllers concurrently; exit with 0 only if every set is healthy",
-                                   "ecvol fleet status /run/ecvol/*.sock http://storage-2:9809"},
-                                  [&context, options] { return run_fleet_status(context, *options); });
+  CLI::App& command = add_fleet_command(
+      group, context,
+      {"status", "Show the fleet's sets, or these controllers; exit with 0 only if every set is healthy",
+       "ecvol fleet status /run/ecvol/*.sock http://storage-2:9809"},
+      [&context, options] { return run_fleet_status(context, *options); });
   command.add_option("ENDPOINT", options->endpoints, "An admin socket's path, or the URL of a monitoring listener");
   command.add_option("--file", options->list_path, "A file with one endpoint on each line")->type_name("PATH");
-  add_credentials_option(command, context);
-  command.get_option("--timeout")->description("Report a controller as unknown after this time (default: 5s)");
+  command.get_option("--timeout")
+      ->description("Report a controller as unknown after this time (default: 1.2s; 5s for an ENDPOINT)");
+  add_fleet_volume_commands(group, context);
+  add_fleet_server_commands(group, context);
+  add_fleet_setup_commands(group, context);
 }
 
 }  // namespace ecvol

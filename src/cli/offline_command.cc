@@ -5,10 +5,12 @@
 
 #include "admin/disk_arguments.h"
 #include "admin/health.h"
+#include "base/task_group.h"
 #include "base/units.h"
 #include "cli/disk_content.h"
 #include "cli/text.h"
 #include "drivers/system/system_connector.h"
+#include "engine/checkpoint/disk_handle.h"
 #include "engine/controller/offline.h"
 #include "io/event_loop.h"
 
@@ -90,6 +92,22 @@ Status run_format(const CommandContext& context, const OfflineOptions& options) 
       fmt::format("Created set {} ({}+{}) with {} for volumes.", report->set_uuid, options.format.data_count,
                   options.format.parity_count, format_size(report->capacity_bytes)));
   return {};
+}
+
+Task<Result<NewSet>> find_or_format_set(DiskConnector& connector, std::vector<std::string> addresses,
+                                        FormatOptions options, ProgressHandler handler) {
+  std::vector<Task<Result<Superblock>>> probes;
+  probes.reserve(addresses.size());
+  for (const std::string& address : addresses)
+    probes.push_back(probe_superblock(connector, address, kOfflineConnectTimeout));
+  std::map<Uuid, size_t> member_counts;
+  for (const Result<Superblock>& superblock : co_await run_all(std::move(probes))) {
+    if (superblock.ok() && superblock->has_checkpoint() && 2 * ++member_counts[superblock->set_uuid] > addresses.size())
+      co_return NewSet{.set_uuid = superblock->set_uuid.to_string()};
+  }
+  const Result<FormatReport> report = co_await format_set(connector, std::move(addresses), options, std::move(handler));
+  ECVOL_CO_RETURN_IF_ERROR(report.status());
+  co_return NewSet{.set_uuid = report->set_uuid, .is_created = true};
 }
 
 Status run_check(CommandContext& context, const OfflineOptions& options) {
@@ -255,6 +273,14 @@ void add_layout_options(CLI::App& command, FormatOptions& options) {
 }
 
 }  // namespace
+
+Result<NewSet> format_blank_disks(const CommandContext& context, const std::vector<std::string>& addresses,
+                                  const std::string& psk_file, const FormatOptions& format_options) {
+  return run_disk_operation<NewSet>(context, {.addresses = addresses, .psk_file = psk_file},
+                                    [&](DiskConnector& connector, const auto& disks, ProgressHandler handler) {
+                                      return find_or_format_set(connector, disks, format_options, std::move(handler));
+                                    });
+}
 
 void add_offline_commands(CLI::App& app, CommandContext& context) {
   const auto options = std::make_shared<OfflineOptions>();

@@ -36,6 +36,8 @@ Result<uint64_t> parse_volume_size(std::string_view text) {
   return round_up(*size, kBlockSize);
 }
 
+}  // namespace
+
 std::string format_volume_list(const Json& response) {
   TableRows rows = {{"NAME", "SIZE", "ALLOCATED", "CONNECTIONS", "MODE", "MAX IOPS", "MAX BANDWIDTH", "PROTECTED",
                      "HOST", "TEMPLATE"}};
@@ -54,8 +56,11 @@ std::string format_volume_list(const Json& response) {
   if (std::ranges::all_of(response, [](const Json& volume) { return volume.at("template").is_null(); })) {
     for (auto& row : rows) row.pop_back();
   }
+  add_set_column(response, rows);
   return format_table(rows);
 }
+
+namespace {
 
 std::string format_volume(const Json& volume) {
   const uint64_t max_iops = volume.at("max_iops");
@@ -118,6 +123,16 @@ Status run_volume_show(const CommandContext& context, const ShowOptions& options
   return {};
 }
 
+}  // namespace
+
+void add_volume_size_option(CLI::App& command, const std::shared_ptr<Json>& arguments) {
+  const auto store_size = [=](uint64_t size) { (*arguments)["size_bytes"] = size; };
+  add_parsed_option(command, "--size", parse_volume_size, store_size,
+                    "Such as 20GiB or 20GB, which is rounded up to 4 KiB")
+      ->type_name("SIZE")
+      ->required();
+}
+
 void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& arguments) {
   const auto add_switch = [&](const std::string& names, const std::string& key, const std::string& description) {
     command.add_flag_function(names, [=](int64_t count) { (*arguments)[key] = count > 0; }, description);
@@ -137,6 +152,8 @@ void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& argumen
   add_request_option<std::string>(command, "--read-only-identities", arguments, "read_only_identities",
                                   "TLS identities that may read, separated by commas");
 }
+
+namespace {
 
 Status run_volume_flatten(const CommandContext& context, const std::string& name) {
   // The name may pass to another volume between the requests.
@@ -305,13 +322,7 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
         ->required();
     return command;
   };
-  const auto add_size = [&](CLI::App& command) {
-    const auto store_size = [=](uint64_t size) { (*arguments)["size_bytes"] = size; };
-    add_parsed_option(command, "--size", parse_volume_size, store_size,
-                      "Such as 20GiB or 20GB, which is rounded up to 4 KiB")
-        ->type_name("SIZE")
-        ->required();
-  };
+  const auto add_size = [&](CLI::App& command) { add_volume_size_option(command, arguments); };
 
   CLI::App& create =
       add_change_command({"create", "Create a volume that reads as zeros", "ecvol volume create db --size 20GiB"},

@@ -18,6 +18,7 @@ struct TopOptions {
   Duration interval = 1s;
   uint64_t report_count = UINT64_MAX;
   std::string sort_key = "iops";
+  StatisticsReader read_statistics;
 };
 
 struct Sample {
@@ -25,8 +26,8 @@ struct Sample {
   std::map<std::string, Json> volumes;  // By identity.
 };
 
-Result<Sample> take_sample(const CommandContext& context) {
-  const Result<Json> volumes = context.make_client().send_request("volume/statistics", Json::object());
+Result<Sample> take_sample(const CommandContext& context, const TopOptions& options) {
+  const Result<Json> volumes = options.read_statistics(context);
   ECVOL_RETURN_IF_ERROR(volumes.status());
   Sample sample{.time = std::chrono::steady_clock::now()};
   for (const Json& volume : *volumes) sample.volumes[volume.at("identity")] = volume;
@@ -46,6 +47,7 @@ Json compute_rates(const Json& previous, const Json& current, double seconds) {
                 {"connection_count", current.at("connection_count")},
                 {"limited_fraction", std::min(get_increase("/limited_seconds") / seconds, 1.0)},
                 {"overloaded_fraction", std::min(get_increase("/overloaded_seconds") / seconds, 1.0)}};
+  if (current.contains("set")) rates["set"] = current["set"];
   double error_count = 0;
   for (const std::string kind : {"read", "write", "zero", "block_status"}) {
     const double request_count = get_increase("/" + kind + "/request_count");
@@ -89,6 +91,7 @@ std::string format_rates(const Json& volumes, size_t max_row_count) {
                     format_fraction("limited_fraction"), format_fraction("overloaded_fraction"),
                     format_count("error_count")});
   }
+  add_set_column(volumes, rows);
   return format_table(rows);
 }
 
@@ -105,15 +108,17 @@ std::string format_screen(const Json& volumes, const winsize& window) {
 }
 
 Status run_top(const CommandContext& context, const TopOptions& options) {
-  Result<Sample> previous = take_sample(context);
+  Result<Sample> previous = take_sample(context, options);
   ECVOL_RETURN_IF_ERROR(previous.status());
   for (uint64_t index = 0; index < options.report_count; ++index) {
     std::this_thread::sleep_for(options.interval);
-    Result<Sample> current = take_sample(context);
+    Result<Sample> current = take_sample(context, options);
     ECVOL_RETURN_IF_ERROR(current.status());
     std::vector<Json> volumes;
     for (const auto& [identity, volume] : current->volumes) {
-      const Json& previous_volume = previous->volumes.try_emplace(identity, Json::object()).first->second;
+      // In a fleet, the volume may be an old one whose set was down.
+      const Json& previous_volume =
+          previous->volumes.try_emplace(identity, volume.contains("set") ? volume : Json::object()).first->second;
       volumes.push_back(compute_rates(previous_volume, volume, to_seconds(current->time - previous->time)));
     }
     std::ranges::sort(volumes, {}, [&](const Json& rates) {
@@ -136,13 +141,26 @@ Status run_top(const CommandContext& context, const TopOptions& options) {
 
 }  // namespace
 
+void add_set_column(const Json& volumes, TableRows& rows) {
+  if (volumes.empty() || !volumes[0].contains("set")) return;
+  for (size_t index = 0; index < rows.size(); ++index)
+    rows[index].insert(rows[index].begin() + 1, index == 0 ? "SET" : volumes[index - 1].value("set", ""));
+}
+
 void add_volume_top_command(CLI::App& volume_group, CommandContext& context) {
-  const auto options = std::make_shared<TopOptions>();
+  add_volume_top_command(volume_group, context, add_admin_command, [](const CommandContext& current_context) {
+    return current_context.make_client().send_request("volume/statistics");
+  });
+}
+
+CLI::App& add_volume_top_command(CLI::App& volume_group, CommandContext& context, decltype(add_command) add_subcommand,
+                                 const StatisticsReader& read_statistics) {
+  const auto options = std::make_shared<TopOptions>(TopOptions{.read_statistics = read_statistics});
   CLI::App& top =
-      add_admin_command(volume_group, context,
-                        {"top", "Show each volume's IOPS, bandwidth, latency and throttling, the busiest first",
-                         "ecvol volume top --sort bytes"},
-                        [&context, options] { return run_top(context, *options); });
+      add_subcommand(volume_group, context,
+                     {"top", "Show each volume's IOPS, bandwidth, latency and throttling, the busiest first",
+                      "ecvol volume top --sort bytes"},
+                     [&context, options] { return run_top(context, *options); });
   add_duration_option(
       top, "--interval", [=](Duration interval) { options->interval = std::max<Duration>(interval, 10ms); },
       "Time between reports (default: 1s)");
@@ -150,6 +168,7 @@ void add_volume_top_command(CLI::App& volume_group, CommandContext& context) {
       ->check(CLI::Range(1, 1'000'000'000));
   top.add_option("--sort", options->sort_key, "The order of the volumes (default: iops)")
       ->check(CLI::IsMember({"iops", "bytes", "latency"}));
+  return top;
 }
 
 }  // namespace ecvol

@@ -95,6 +95,14 @@ Task<Status> detach_process(ExportProvider& provider, NbdClientInfo client, Expo
   co_return (co_await volume->volume->get_access().change_attachments(std::move(event))).status();
 }
 
+// An agent asks every set of its fleet, so an absent volume is no refusal.
+Task<Result<AttachmentEntries>> find_volume(ExportProvider& provider, NbdClientInfo client, ExportName export_name) {
+  const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
+  if (absl::IsNotFound(volume.status()) || absl::IsPermissionDenied(volume.status())) co_return AttachmentEntries();
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  co_return AttachmentEntries{make_entry(volume->info, {})};
+}
+
 Task<Result<AttachmentEntries>> list_host_entries(ExportProvider& provider, NbdClientInfo client,
                                                   nbd::HostIdentity host) {
   const Result<std::vector<VolumeInfo>> volumes = co_await provider.get_controller().list_volumes();
@@ -177,6 +185,8 @@ Task<Result<AttachmentEntries>> run_agent_request(ExportProvider& provider, NbdC
     co_return co_await list_host_entries(provider, std::move(client), std::move(request.host));
   const Result<ExportName> export_name = parse_export_name(request.volume);
   ECVOL_CO_RETURN_IF_ERROR(export_name.status());
+  if (request.operation == nbd::AttachmentOperation::kFind)
+    co_return co_await find_volume(provider, std::move(client), *export_name);
   if (!export_name->attachment_id.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "ecvol-agent chooses the attachment; remove '+{}' from the name",
                          export_name->attachment_id);

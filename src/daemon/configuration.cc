@@ -2,10 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <set>
 
 #include "daemon/configuration_keys.h"
@@ -13,8 +11,6 @@
 
 namespace ecvol {
 namespace {
-
-constexpr uint64_t kMaxFileSize = 16 * kMiB;
 
 struct Assignment {
   std::string origin;  // "FILE:LINE" or "command line".
@@ -63,51 +59,14 @@ Status apply_assignment(Configuration& configuration, const Assignment& assignme
   return make_error(status.code(), "{}: {}: {}", assignment.origin, assignment.key, get_message(status));
 }
 
-std::optional<SettingValue> convert_node(const toml::node& node) {
-  if (node.is_string()) return **node.as_string();
-  if (node.is_integer()) return std::to_string(**node.as_integer());
-  if (node.is_floating_point()) return fmt::format("{}", **node.as_floating_point());
-  if (node.is_boolean()) return fmt::format("{}", **node.as_boolean());
-  if (!node.is_array()) return std::nullopt;
-  std::vector<std::string> elements;
-  for (const toml::node& element : *node.as_array()) {
-    if (!element.is_string()) return std::nullopt;
-    elements.push_back(**element.as_string());
-  }
-  return elements;
-}
-
-Status flatten_table(const toml::table& table, const std::string& path, const std::string& prefix,
-                     std::vector<Assignment>& assignments) {
-  constexpr std::ptrdiff_t kMaxKeyDepth = 16;
-  for (const auto& [name, node] : table) {
-    const std::string key = prefix + std::string(name.str());
-    const std::string origin = fmt::format("{}:{}", path, node.source().begin.line);
-    if (node.is_table() && std::ranges::count(key, '.') < kMaxKeyDepth) {
-      ECVOL_RETURN_IF_ERROR(flatten_table(*node.as_table(), path, key + ".", assignments));
-    } else if (std::optional<SettingValue> value = convert_node(node)) {
-      assignments.push_back({origin, key, *std::move(value)});
-    } else {
-      return make_error(ErrorCode::kInvalidArgument, "{}: {}: expected a string, number, boolean or list of strings",
-                        origin, key);
-    }
+Status read_assignments(const std::string& path, std::vector<Assignment>& assignments) {
+  Result<TomlFile> file = read_toml_file(path, /*max_size=*/16 * kMiB);
+  ECVOL_RETURN_IF_ERROR(file.status());
+  for (TomlEntry& entry : file->entries) {
+    entry.tables.push_back(entry.key);
+    assignments.push_back({entry.origin, absl::StrJoin(entry.tables, "."), std::move(entry.value)});
   }
   return {};
-}
-
-Status read_assignments(const std::string& path, std::vector<Assignment>& assignments) {
-  std::error_code error;
-  const uint64_t file_size = std::filesystem::file_size(path, error);
-  if (error) return make_error(ErrorCode::kNotFound, "cannot read '{}': {}", path, error.message());
-  if (file_size > kMaxFileSize) {
-    return make_error(ErrorCode::kInvalidArgument, "'{}' has {} bytes; the limit is {}", path, file_size, kMaxFileSize);
-  }
-  try {
-    return flatten_table(toml::parse_file(path), path, "", assignments);
-  } catch (const toml::parse_error& exception) {
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}: invalid TOML: {}", path, exception.source().begin.line,
-                      exception.description());
-  }
 }
 
 Result<Assignment> parse_override(const std::string& text) {

@@ -15,6 +15,7 @@
 #include "daemon/http_server.h"
 #include "daemon/known_set_file.h"
 #include "daemon/metrics.h"
+#include "daemon/rate_average.h"
 #include "daemon/service_notifier.h"
 #include "drivers/system/system_connector.h"
 #include "io/connection_log.h"
@@ -24,6 +25,7 @@ namespace {
 
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kVolumeLoadInterval = 1s;
+constexpr Duration kWriteRatePeriod = 60s;
 // An idle connection gets a keepalive every second.
 constexpr Duration kMaxPeerSilence = 1500ms;
 
@@ -111,6 +113,7 @@ class Daemon {
   Configuration loaded_configuration_ = configuration_;  // As last loaded.
   size_t connection_limit_ = 0;
   TimePoint volume_load_time_;
+  RateAverage write_rate_{kWriteRatePeriod};
 
   EventLog event_log_{get_state_path(configuration_, ".events.jsonl")};
   HookRunner hook_runner_{configuration_.hook, event_log_};
@@ -220,13 +223,10 @@ void Daemon::add_monitoring_routes(HttpServer& server) {
   server.Get("/v1/status", [this](const httplib::Request&, httplib::Response& response) {
     set_json_response(response, encode_status(get_status()));
   });
-  // A controller that reaches more than p members answers 200 even if the set is unavailable: a takeover would have
-  // deposed it. One that reaches fewer has no lease, and may be cut off from a set that another controller serves.
+  // The owner answers 200 even if the set is unavailable.
   server.Get("/(active|health)", [this](const httplib::Request&, httplib::Response& response) {
     const SetStatus status = controller_->get_status();
-    const bool can_hold_lease =
-        std::ranges::count(status.members, true, &MemberStatus::is_reachable) > status.parity_count;
-    response.status = is_serving(status) && can_hold_lease && !is_stopping_ ? 200 : 503;
+    response.status = is_owner(status) && !is_stopping_ ? 200 : 503;
     response.set_content((is_stopping_ ? "stopping" : get_name(status.state)) + "\n", "text/plain");
   });
   server.Get("/metrics", [this](const httplib::Request&, httplib::Response& response) {
@@ -289,6 +289,7 @@ void Daemon::handle_event(const Event& event) {
 SetStatus Daemon::get_status() const {
   SetStatus status = controller_->get_status();
   status.members_file_error = get_message(known_set_file_.get_write_status());
+  status.recent_writes_per_second = write_rate_.get_rate();
   return status;
 }
 
@@ -387,11 +388,12 @@ Task<> Daemon::check_peers() {
   is_checking_peers_ = false;
 }
 
-// Follows renamed and deleted volumes, and changes that committed after their request had timed out.
+// Follows renamed and deleted volumes, changes that committed after their request had timed out, and the write rate.
 void Daemon::load_volumes_if_due(const SetStatus& status) {
   const TimePoint now = std::chrono::steady_clock::now();
   if (!is_serving(status) || now < volume_load_time_) return;
   volume_load_time_ = now + kVolumeLoadInterval;
+  write_rate_.record_total(controller_->get_latencies().writes.get_count(), now);
   background_tasks_.spawn_on(threads_.get_service_loop(), [](ExportProvider* provider) -> Task<> {
     (co_await provider->load_volumes()).IgnoreError();
   }(&*export_provider_));

@@ -7,15 +7,12 @@
 #include <functional>
 #include <limits>
 #include <string>
-#include <variant>
 #include <vector>
 
 #include "admin/json.h"
+#include "configuration/toml_file.h"
 
 namespace ecvol {
-
-// A scalar as text, or a list.
-using SettingValue = std::variant<std::string, std::vector<std::string>>;
 
 struct Setting {
   std::string key;

@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentEntry, volume, id, process, guest, 
 namespace {
 
 // Indexed by AttachmentOperation.
-constexpr std::array<std::string_view, 3> kOperationNames = {"attach", "detach", "list"};
+constexpr std::array<std::string_view, 4> kOperationNames = {"attach", "detach", "list", "find"};
 
 std::string format_document(const nlohmann::json& document) {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

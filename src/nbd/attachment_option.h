@@ -58,6 +58,7 @@ enum class AttachmentOperation : uint8_t {
   kAttach,  // Returns one entry, which is read-only if the client may not or will not write.
   kDetach,  // Returns no entry. It also succeeds if the attachment or the volume is absent.
   kList,    // Returns the entries of `host` that the client may detach.
+  kFind,    // Returns an entry with only `volume`, or none if the client has no such volume.
 };
 
 struct AttachmentRequest {
@@ -65,7 +66,7 @@ struct AttachmentRequest {
 
   AttachmentOperation operation = AttachmentOperation::kList;
   HostIdentity host;
-  std::string volume;  // NAME[@IDENTITY], for kAttach and kDetach.
+  std::string volume;  // NAME[@IDENTITY], except for kList.
   // The entry to detach, or kAttachmentIdLength random hexadecimal digits, whose prefix is the id of a new entry.
   // So a repeated `attach` still tells whether the entry is older than the request.
   std::string id;

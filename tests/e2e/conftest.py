@@ -18,7 +18,7 @@ LONGEST_TEST_NAMES = ("test_real_geometry_recovers", "test_run_measures_the_head
                       "test_demo_resumes_the_rebuild", "test_random_faults_keep_every_promise[1-")
 # These modules check time limits or take minutes, so scripts/test gives each of their tests its own CPUs.
 CPU_BOUND_MODULE_NAMES = ("test_benchmark", "test_campaign", "test_corruption_under_load", "test_demo",
-                          "test_hand_over", "test_http_limits", "test_local_drives", "test_order_wait",
+                          "test_fleet", "test_hand_over", "test_http_limits", "test_local_drives", "test_order_wait",
                           "test_overload", "test_real_size", "test_record_machines", "test_scale", "test_servers",
                           "test_slow_link", "test_standby", "test_tenant_isolation")
 MIN_EXCLUSIVE_CPU_COUNT = 2

@@ -35,11 +35,15 @@ def start_configured_cluster(start_cluster: Callable[..., Cluster], path: Path, 
 
 
 @contextmanager
-def run_daemon(socket_path: Path, *arguments: object, port: int = 0,
+def run_daemon(socket_path: Path, *arguments: object, port: int | None = 0,
                **variables: str) -> Iterator[subprocess.Popen[bytes]]:
-    """Runs ecvold on `port` or a free one, with `variables` in its environment, once its admin socket answers."""
+    """Runs ecvold on `port` or a free one, with `variables` in its environment, once its admin socket answers.
+
+    A `port` of None leaves the address to `arguments`.
+    """
     log_path = socket_path.with_suffix(".log")
-    command = [BIN_DIRECTORY / "ecvold", "--listen", f"127.0.0.1:{port}", "--socket", socket_path, *arguments]
+    listen_arguments = () if port is None else ("--listen", f"127.0.0.1:{port}")
+    command = [BIN_DIRECTORY / "ecvold", *listen_arguments, "--socket", socket_path, *arguments]
     with log_path.open("ab") as log:
         process = subprocess.Popen([str(word) for word in command], stderr=log, env=os.environ | variables)
 

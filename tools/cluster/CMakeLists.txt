@@ -1,1 +1,1 @@
-ecvol_add_library(cluster ecvol_admin ecvol_disk_server ecvol_drive_state ecvol_process)
+ecvol_add_library(cluster ecvol_admin ecvol_disk_server ecvol_drive_state ecvol_fleet ecvol_process)

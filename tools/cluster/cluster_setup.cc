@@ -1,5 +1,4 @@
 // Creating, opening and destroying a LocalCluster.
-#include <fcntl.h>
 #include <sys/un.h>
 
 #include <algorithm>
@@ -7,16 +6,16 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "io/file_descriptor.h"
 #include "process/text_file.h"
 #include "tools/cluster/local_cluster.h"
 
 namespace ecvol {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, data_count, parity_count, extra_disk_count, has_standby,
-                                                server_count, disk_size, disk_backend, disk_profile, has_volatile_cache,
-                                                listen_address, disk_arguments, format_arguments, controller_arguments,
-                                                cpus, disk_cpus, emulator_cpus, is_bound_to_parent, program_directory)
+                                                server_count, set_count, disk_size, disk_backend, disk_profile,
+                                                has_volatile_cache, listen_address, disk_arguments, format_arguments,
+                                                controller_arguments, cpus, disk_cpus, emulator_cpus,
+                                                is_bound_to_parent, program_directory)
 
 namespace {
 
@@ -29,6 +28,9 @@ constexpr uint64_t kMaxDiskCount = 64;
 constexpr uint32_t kFirstDiskPort = 20000;
 constexpr uint32_t kFirstNbdPort = 20100;
 constexpr uint32_t kFirstHttpPort = 20200;
+// With servers, the other ports of a controller have fixed distances from this one.
+constexpr uint32_t kFirstFleetPort = 23000;
+constexpr uint32_t kMaxFleetDiskCount = 1000;
 
 // Each cluster has one of 16 million loopback addresses to itself. A port that is merely free on 127.0.0.1 could be
 // given to another cluster while its node is stopped.
@@ -36,16 +38,6 @@ std::string choose_host() {
   std::random_device random;
   std::uniform_int_distribution<int> octet(1, 254);
   return fmt::format("127.{}.{}.{}", octet(random), octet(random), octet(random));
-}
-
-Status create_key_file(const fs::path& path) {
-  std::random_device random;
-  std::string line = "pod:";
-  for (int index = 0; index < 8; ++index) line += fmt::format("{:08x}", random());
-  line += "\n";
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (file && write(file.get(), line.data(), line.size()) == std::ssize(line)) return {};
-  return make_system_error(ErrorCode::kUnavailable, errno, path.string());
 }
 
 Result<fs::path> make_absolute_path(const fs::path& path) {
@@ -119,10 +111,10 @@ Result<LocalCluster> LocalCluster::open_cluster(const fs::path& directory) {
 }
 
 Status LocalCluster::assign_nodes() {
-  const uint64_t disk_count = uint64_t{options_.data_count} + options_.parity_count + options_.extra_disk_count;
-  if (disk_count > kMaxDiskCount) {
-    return make_error(ErrorCode::kInvalidArgument, "disk_count={} exceeds the limit of {}", disk_count, kMaxDiskCount);
-  }
+  const uint64_t member_count = uint64_t{options_.data_count} + options_.parity_count;
+  const uint64_t disk_count = member_count * options_.set_count + options_.extra_disk_count;
+  if (const uint64_t limit = options_.set_count > 1 ? kMaxFleetDiskCount : kMaxDiskCount; disk_count > limit)
+    return make_error(ErrorCode::kInvalidArgument, "disk_count={} exceeds the limit of {}", disk_count, limit);
   const uint32_t server_count = options_.server_count;
   if (server_count > disk_count) {
     return make_error(ErrorCode::kInvalidArgument, "server_count={} exceeds disk_count={}; raise --extra-disks",
@@ -137,19 +129,28 @@ Status LocalCluster::assign_nodes() {
                        .log_path = directory_ / (name + ".log")};
   };
   for (uint32_t index = 0; index < disk_count; ++index) {
-    disks_.push_back(make_node(NodeKind::kDisk, fmt::format("disk{}", index), kFirstDiskPort + index, index));
+    // Each set begins one server later, and the extra disks follow the first set's members.
+    const uint32_t set_index = index / member_count;
+    const uint32_t position = set_index < options_.set_count ? set_index + index % member_count
+                                                             : index - (options_.set_count - 1) * member_count;
+    disks_.push_back(make_node(NodeKind::kDisk, fmt::format("disk{}", index), kFirstDiskPort + index, position));
     disks_.back().file_path = directory_ / (disks_.back().name + ".img");
   }
   const uint32_t controller_count =
       std::max(options_.has_standby ? 2U : 1U, std::min(options_.parity_count + 1, server_count));
-  for (uint32_t index = 0; index < controller_count; ++index) {
-    // The first one is on the last server, which has the fewest members.
-    controllers_.push_back(make_node(NodeKind::kController, fmt::format("controller{}", index), kFirstNbdPort + index,
-                                     server_count - 1 + index));
-    controllers_.back().http_address = fmt::format("{}:{}", host_, kFirstHttpPort + index);
+  for (uint32_t index = 0; index < controller_count * options_.set_count; ++index) {
+    const uint32_t set_index = index / controller_count;
+    const uint32_t port = (server_count == 0 ? kFirstNbdPort : kFirstFleetPort) + index;
+    // A set's first one is on the server before its first member, which has the fewest of its members.
+    ClusterNode& node =
+        controllers_.emplace_back(make_node(NodeKind::kController, fmt::format("controller{}", index), port,
+                                            server_count - 1 + set_index + index % controller_count));
+    node.set_index = set_index;
+    node.http_address = fmt::format(
+        "{}:{}", host_, server_count == 0 ? kFirstHttpPort + index : port - FleetController::kHttpPortOffset);
   }
   if (!options_.listen_address.empty()) controllers_[0].listen_address = options_.listen_address;
-  const std::string socket_path = controllers_[0].socket_path;
+  const std::string socket_path = controllers_.back().socket_path;
   if (socket_path.size() < sizeof(sockaddr_un::sun_path)) return {};
   return make_error(ErrorCode::kInvalidArgument, "the socket path '{}' exceeds {} bytes; choose a shorter directory",
                     socket_path, sizeof(sockaddr_un::sun_path) - 1);
@@ -198,15 +199,15 @@ Status LocalCluster::save_configuration() const {
 
 Status LocalCluster::start_new_set(const FormatHandler& format_handler) const {
   ECVOL_RETURN_IF_ERROR(save_configuration());
-  if (options_.server_count != 0) ECVOL_RETURN_IF_ERROR(create_key_file(get_key_path()));
+  if (options_.server_count != 0) ECVOL_RETURN_IF_ERROR(create_fleet_files());
   ECVOL_RETURN_IF_ERROR(start_nodes(disks_));
-  std::vector<std::string> arguments = {"format", "--data", std::to_string(options_.data_count), "--parity",
-                                        std::to_string(options_.parity_count)};
-  arguments.insert(arguments.end(), options_.format_arguments.begin(), options_.format_arguments.end());
-  for (uint32_t index = 0; index < options_.data_count + options_.parity_count; ++index) {
-    arguments.push_back(disks_[index].get_uri());
+  for (uint32_t set_index = 0; set_index < options_.set_count; ++set_index) {
+    std::vector<std::string> arguments = {"format", "--data", std::to_string(options_.data_count), "--parity",
+                                          std::to_string(options_.parity_count)};
+    arguments.insert(arguments.end(), options_.format_arguments.begin(), options_.format_arguments.end());
+    std::ranges::copy(list_member_uris(set_index), std::back_inserter(arguments));
+    ECVOL_RETURN_IF_ERROR(run_cli(arguments).status());
   }
-  ECVOL_RETURN_IF_ERROR(run_cli(arguments).status());
   if (format_handler) ECVOL_RETURN_IF_ERROR(format_handler(*this));
   return start_cluster();
 }
@@ -222,9 +223,12 @@ Status LocalCluster::destroy_cluster() const {
       ECVOL_RETURN_IF_ERROR(remove_file(get_node_path(node, extension)));
     }
   }
-  if (options_.server_count != 0) ECVOL_RETURN_IF_ERROR(remove_file(get_key_path()));
-  ECVOL_RETURN_IF_ERROR(remove_file(directory_ / kConfigurationName));
   std::error_code error;
+  if (options_.server_count != 0) {
+    for (const fs::path& path : {get_key_path(), get_fleet_path(), describe_fleet().credentials_root})
+      fs::remove_all(path, error);
+  }
+  ECVOL_RETURN_IF_ERROR(remove_file(directory_ / kConfigurationName));
   fs::remove(directory_, error);  // Fails, as intended, if the directory holds other files.
   return {};
 }

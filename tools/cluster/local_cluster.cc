@@ -7,6 +7,7 @@
 #include <sys/file.h>
 
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "admin/client.h"
@@ -78,7 +79,7 @@ Result<ClusterNode> LocalCluster::find_node(std::string_view name) const {
   }
   return make_error(ErrorCode::kNotFound, "no node is named '{}'; the nodes are disk0 to disk{}, controller0{}{}", name,
                     disks_.size() - 1, controllers_.size() > 1 ? " to " + controllers_.back().name : "",
-                    options_.server_count != 0 ? ", server0 to " + controllers_.front().server : "");
+                    options_.server_count != 0 ? fmt::format(", server0 to server{}", options_.server_count - 1) : "");
 }
 
 std::vector<ClusterNode> LocalCluster::list_server_nodes(std::string_view server) const {
@@ -104,10 +105,10 @@ NodeStatus LocalCluster::get_node_status(const ClusterNode& node) const {
           .is_cut = fs::exists(get_node_path(node, ".cut"))};
 }
 
-Result<ClusterNode> LocalCluster::wait_for_active_controller(Duration timeout) const {
+Result<ClusterNode> LocalCluster::wait_for_active_controller(Duration timeout, uint32_t set_index) const {
   Result<ActiveController> controller;
   ECVOL_RETURN_IF_ERROR(retry_until_ok(timeout, [&] {
-    controller = find_active_controller(*this);
+    controller = find_active_controller(*this, set_index);
     return controller.status();
   }));
   return controller->node;
@@ -137,18 +138,15 @@ std::vector<std::string> LocalCluster::build_command(const ClusterNode& node) co
   append(build_command_prefix("ecvold"));
   append({"--listen", node.listen_address, "--socket", node.socket_path});
   append({"--http-listen", node.http_address});
-  if (!node.server.empty()) {
-    std::vector<std::string> http_addresses;
-    http_addresses.reserve(controllers_.size());
-    for (const ClusterNode& controller : controllers_) http_addresses.push_back(controller.http_address);
-    const auto rank = std::ranges::find(http_addresses, node.http_address) - http_addresses.begin();
-    append({"--disk-psk-file", get_key_path(), "--set", fmt::format("rank={}", rank)});
-    append({"--set", fmt::format("controllers={}", fmt::join(http_addresses, ","))});
-  }
+  if (!node.server.empty()) append(list_fleet_arguments(node));
   // The disks, and maybe other sets, share the controller's CPUs in no fixed arrangement.
   if (options_.disk_cpus.empty())
     append({"--set", "resources.pin_threads=false", "--set", "resources.background_poll_duration=0s"});
   append(options_.controller_arguments);
+  if (options_.set_count > 1) {
+    append(list_member_uris(node.set_index));
+    return command;
+  }
   // Every disk is a starting point, because the extra disks may have replaced most of the original members.
   for (const ClusterNode& disk : disks_) append({disk.get_uri()});
   return command;
@@ -305,19 +303,24 @@ Result<std::string> LocalCluster::send_disk_command(const ClusterNode& disk, std
 
 Status LocalCluster::start_cluster() const {
   ECVOL_RETURN_IF_ERROR(start_nodes(disks_));
-  // The standby starts last, so that controller0 is the one that takes a stopped set over.
-  ECVOL_RETURN_IF_ERROR(start_node(controllers_[0]));
-  ECVOL_RETURN_IF_ERROR(wait_for_active_controller(kStartTimeout).status());
+  // The standbys start last, so that rank 0 takes a stopped set over.
+  const size_t controller_count = controllers_.size() / options_.set_count;
+  for (uint32_t index = 0; index < options_.set_count; ++index)
+    ECVOL_RETURN_IF_ERROR(start_node(controllers_[index * controller_count]));
+  for (uint32_t index = 0; index < options_.set_count; ++index)
+    ECVOL_RETURN_IF_ERROR(wait_for_active_controller(kStartTimeout, index).status());
   return start_nodes(controllers_);
 }
 
 Status LocalCluster::stop_controllers() const {
   // A standby stops first; otherwise it would take the set over from the controller that is stopping.
-  const std::string active_name = find_node("controller")->name;
+  std::set<std::string> active_names;
+  for (uint32_t index = 0; index < options_.set_count; ++index)
+    active_names.insert(wait_for_active_controller(0s, index).value_or(controllers_[0]).name);
   Status status;
   for (const bool is_active : {false, true}) {
     for (const ClusterNode& node : controllers_) {
-      if ((node.name == active_name) == is_active) status.Update(stop_node(node));
+      if (active_names.contains(node.name) == is_active) status.Update(stop_node(node));
     }
   }
   return status;

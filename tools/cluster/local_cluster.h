@@ -15,6 +15,7 @@
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "base/status.h"
+#include "fleet/fleet.h"
 #include "process/process.h"
 #include "tools/cluster/loop_disk.h"
 
@@ -35,6 +36,7 @@ struct ClusterOptions {
   bool has_standby = false;
   // Unless zero, the disks and p + 1 controllers are distributed over this many servers, and the disks need a key.
   uint32_t server_count = 0;
+  uint32_t set_count = 1;  // More need servers. The sets share the extra disks.
   uint64_t disk_size = kGiB;
   DiskBackend disk_backend = DiskBackend::kNbd;
   std::string disk_profile = "none";
@@ -58,8 +60,9 @@ enum class NodeKind : uint8_t { kDisk, kController };
 enum class NodeState : uint8_t { kStopped, kRunning, kPaused };
 
 struct ClusterNode {
-  std::string name;      // "disk0", "disk1", ... (extra disks continue the numbering), "controller0", "controller1".
-  std::string server{};  // "server0", "server1", ..., or empty in a cluster without servers.
+  std::string name;        // "disk0", "disk1", ... (extra disks continue the numbering), "controller0", "controller1".
+  std::string server{};    // "server0", "server1", ..., or empty in a cluster without servers.
+  uint32_t set_index = 0;  // Of a controller.
   NodeKind kind = NodeKind::kDisk;
   std::string listen_address;         // HOST:PORT of the node's NBD server. It does not change across restarts.
   std::string http_address;           // HOST:PORT of a controller's health and metrics endpoint.
@@ -94,7 +97,7 @@ class LocalCluster {
   const std::filesystem::path& get_directory() const { return directory_; }
   const ClusterOptions& get_options() const { return options_; }
   std::filesystem::path get_program_path(const char* name) const;
-  // The original members in index order, then the extra disks.
+  // The original members of each set in index order, then the extra disks.
   const std::vector<ClusterNode>& get_disks() const { return disks_; }
   const std::vector<ClusterNode>& get_controllers() const { return controllers_; }
   // The controllers, then the disks.
@@ -105,11 +108,13 @@ class LocalCluster {
   std::vector<ClusterNode> list_server_nodes(std::string_view server) const;
   // The key of the disks of a cluster with servers.
   std::filesystem::path get_key_path() const { return directory_ / "disks.psk"; }
+  // Of a cluster with servers.
+  std::filesystem::path get_fleet_path() const { return directory_ / "fleet.toml"; }
   // Null unless `node` is a loop device.
   LoopDisk* find_loop_disk(const ClusterNode& node) const;
   NodeStatus get_node_status(const ClusterNode& node) const;
   // The controller with the highest term that owns the set and has finished recovery.
-  Result<ClusterNode> wait_for_active_controller(Duration timeout) const;
+  Result<ClusterNode> wait_for_active_controller(Duration timeout, uint32_t set_index = 0) const;
 
   // Does nothing if the node runs. Returns once a disk accepts connections or a controller's admin socket answers.
   Status start_node(const ClusterNode& node) const;
@@ -151,6 +156,10 @@ class LocalCluster {
   Status assign_nodes();
   Status create_loop_disks();
   Status save_configuration() const;
+  Fleet describe_fleet() const;
+  Status create_fleet_files() const;
+  std::vector<std::string> list_member_uris(uint32_t set_index) const;
+  std::vector<std::string> list_fleet_arguments(const ClusterNode& controller) const;
   Status start_new_set(const FormatHandler& format_handler) const;
   std::filesystem::path get_node_path(const ClusterNode& node, const char* extension) const;
   std::filesystem::path get_emulator_path() const { return get_program_path("../lib/libecvol_nvme_emulator.so"); }

@@ -11,10 +11,11 @@ constexpr Duration kSetPollInterval = 5ms;
 
 }  // namespace
 
-Result<ActiveController> find_active_controller(const LocalCluster& cluster) {
+Result<ActiveController> find_active_controller(const LocalCluster& cluster, uint32_t set_index) {
   std::optional<ActiveController> active_controller;
   std::string reasons;
   for (const ClusterNode& node : cluster.get_controllers()) {
+    if (node.set_index != set_index) continue;
     if (cluster.get_node_status(node).state != NodeState::kRunning) {
       reasons += fmt::format("; {} is not running", node.name);
       continue;

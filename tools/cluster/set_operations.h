@@ -15,7 +15,7 @@ struct ActiveController {
 };
 
 // The running controller with the highest term that owns the set and has finished recovery.
-Result<ActiveController> find_active_controller(const LocalCluster& cluster);
+Result<ActiveController> find_active_controller(const LocalCluster& cluster, uint32_t set_index = 0);
 
 using StatusPredicate = std::function<bool(const SetStatus&)>;
 

@@ -48,6 +48,8 @@ Json encode_node(const LocalCluster& cluster, const ClusterNode& node) {
                    {"is_cut", status.is_cut}, {"socket", node.socket_path}, {"process_id", status.process_id},
                    {"log", node.log_path}};
   if (!node.server.empty()) document["server"] = node.server;
+  if (!node.server.empty() && node.kind == NodeKind::kController)
+    document["set"] = fmt::format("set{}", node.set_index);
   if (node.kind == NodeKind::kDisk) document["file"] = node.file_path;
   if (node.kind == NodeKind::kController) document["http_url"] = "http://" + node.http_address;
   return document;
@@ -73,7 +75,9 @@ void print_cluster(const CommandContext& context, const LocalCluster& cluster) {
       fmt::format("\nAdmin socket: {}\nVolumes:      {}/NAME", controller.socket_path.string(), controller.get_uri());
   if (cluster.get_options().server_count != 0) {
     document["disk_psk_file"] = cluster.get_key_path();
-    text += "\nDisk key:     " + cluster.get_key_path().string();
+    document["fleet_file"] = cluster.get_fleet_path();
+    text += fmt::format("\nDisk key:     {}\nFleet:        {}", cluster.get_key_path().string(),
+                        cluster.get_fleet_path().string());
   }
   context.print_result(document, text);
 }
@@ -124,10 +128,14 @@ void add_creation_options(CLI::App& group, ClusterOptions& options) {
       ->capture_default_str();
   group.add_flag("--volatile-cache", options.has_volatile_cache, "Killing a disk loses or tears its unflushed writes");
   group.add_flag("--standby", options.has_standby, "Also run a standby controller");
-  group.add_option("--servers", options.server_count, "Spread the disks and p + 1 controllers over this many servers")
-      ->check(CLI::Range(1, 64));
+  CLI::Option* const servers = group
+                                   .add_option("--servers", options.server_count,
+                                               "Spread the disks and p + 1 controllers over this many servers")
+                                   ->check(CLI::Range(1, 64));
+  group.add_option("--sets", options.set_count, "Sets on those servers")->check(CLI::Range(1, 32))->needs(servers);
   group.add_option("--listen", options.listen_address, "NBD address of controller0 (default: a free loopback address)")
-      ->type_name("HOST:PORT");
+      ->type_name("HOST:PORT")
+      ->excludes(servers);
   group.add_option("--disk-argument", options.disk_arguments, "Argument for ecvol-disk")->allow_extra_args(false);
   group.add_option("--format-argument", options.format_arguments, "Argument for `ecvol format`")
       ->allow_extra_args(false);

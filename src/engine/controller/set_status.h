@@ -171,7 +171,8 @@ struct SetStatus {
   std::vector<SpareStatus> spares;               // Only the active controller probes them.
   std::vector<FormerDriveStatus> former_drives;  // Oldest first.
   std::vector<DuplicateDisk> duplicate_disks;
-  std::string members_file_error;  // Set by ecvold while it cannot store the controller's KnownSet.
+  std::string members_file_error;       // Set by ecvold while it cannot store the controller's KnownSet.
+  double recent_writes_per_second = 0;  // Set by ecvold: the tenants' writes, averaged over about a minute.
   OutageCause outage_cause = OutageCause::kNone;
   ScrubStatus scrub;
   ChecksumStatus checksums;

@@ -1,0 +1,21 @@
+// The decisions of `ecvol fleet`.
+#pragma once
+
+#include "cli/fleet_client.h"
+
+namespace ecvol {
+
+// The set for a new volume of `size_bytes`: of those with room, a healthy one if possible, and then the one with the
+// lowest sum of its used share of space and its share of the busiest set's writes.
+Result<const FleetSet*> choose_set(const std::vector<SetReport>& reports, uint64_t size_bytes);
+
+bool is_on_server(const MemberStatus& member, const FleetServer& server);
+// Whether the set may have a member or a controller on `server`.
+bool may_use_server(const FleetSet& set, const FleetServer& server);
+// Fails with the reason if the set would lose its last redundancy or its last controller without `server`.
+// `may_lose_redundancy` permits the former. The report must include the standbys.
+Status check_server_stop(const SetReport& report, const FleetServer& server, bool may_lose_redundancy);
+// Fails with the reason until the set's members on `server` are in sync, and its controllers there are ready.
+Status check_server_return(const SetReport& report, const FleetServer& server);
+
+}  // namespace ecvol

@@ -1,0 +1,2 @@
+pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
+ecvol_add_library(configuration ecvol_base PkgConfig::tomlplusplus)

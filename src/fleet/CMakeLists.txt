@@ -1,0 +1,1 @@
+ecvol_add_library(fleet ecvol_configuration ecvol_credentials ecvol_io)

@@ -1,0 +1,1 @@
+ecvol_add_test(fleet ecvol_cli)
