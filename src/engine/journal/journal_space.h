@@ -147,7 +147,7 @@ class JournalSpace final : public JournalTracker {
     // A stream's shard suffices to read `disk_uuid`, and to use the stream's chain and the segments that it has taken.
     mutable ShardedMutex mutex;
     SpinningMutex allocation_mutex;  // With that shard, it permits taking a free segment.
-    std::optional<Uuid> disk_uuid;  // Of the disk whose segments these are.
+    std::optional<Uuid> disk_uuid;   // Of the disk whose segments these are.
     std::atomic<SessionId> session_id = kNoSession;
     std::atomic<uint32_t> free_count = 0;
     std::vector<Segment> segments;
