@@ -7,8 +7,11 @@
 **Cause.** The controller cannot tell its own isolation from an outage of the set, in which a blocked request fails after 3.4 s (P4). The agent leaves it only once another
 controller completes a handshake. A takeover that takes longer loses that race, as one at the real size may.
 
-**Possible fix.** A controller that reaches at most p members could close the agent's connections instead of answering. The agent would then hold the requests until its own
-timeout, also in a real outage of that size. That changes P4, and was not tried.
+**Fix.** The agent may be the only process that reaches both controllers, so it decides. At `EIO` it asks every controller whether it serves or is able to, and holds the error while the failing one
+does not serve and another is able to. The request then moves to the successor, or is repeated if the controller gets its disks back. A direct client still gets the error, as P4 requires.
 
-**Tests.** `test_slow_takeover_from_a_cut_off_controller_fails_no_request` is the expected failure. The cut in `test_loss_of_two_servers_fails_no_request` runs with a long I/O timeout, so that
-it does not measure the machine.
+**Rejected.** Closing the agent's connections in an outage would break P4 in a real one. The controller cannot ask its standbys, because what cuts it off from the disks usually cuts it off from them.
+
+**Cost.** An `EIO` takes one more connection to each controller, and up to 1 s longer in an outage in which a standby's host is silent.
+
+**Tests.** `test_slow_takeover_from_a_cut_off_controller_fails_no_request` failed before the fix, and the two tests after it cover the other outcomes.

@@ -23,6 +23,8 @@ constexpr Duration kCancellationPollInterval = 50ms;
 // When one set has answered, the others get this long to list the same name, or their own volumes.
 constexpr Duration kOtherSetsTimeout = 1s;
 constexpr Duration kReloadInterval = 1s;
+// It fits between the expiry of a blocked request and the bound of P4.
+constexpr Duration kReadinessTimeout = 1s;
 
 // Empty if `volume` has no identity.
 std::string get_set_uuid(const std::string& volume) {
@@ -102,6 +104,37 @@ Task<Result<T>> run_handshake(FileDescriptor socket, nbd::ClientTls tls,
   Result<T> result = co_await exchange(handshake);
   handshake.abort();
   co_return result;
+}
+
+struct ReadinessPoll {
+  std::optional<nbd::Readiness> failed_controller;
+  bool has_able_successor = false;
+  size_t pending_count = 0;
+  Notifier changed;
+};
+
+Task<Result<std::vector<std::string>>> exchange_readiness(nbd::ClientHandshake& handshake) {
+  handshake.queue_option(nbd::kOptReadiness, "");
+  return handshake.receive_replies(nbd::kOptReadiness, nbd::kRepReadiness);
+}
+
+DetachedTask query_readiness(std::shared_ptr<ReadinessPoll> poll, HostPort address, bool has_failed,
+                             std::shared_ptr<const nbd::TlsCredentials> credentials) {
+  auto readiness = nbd::Readiness::kUnable;
+  if (Result<FileDescriptor> socket = co_await connect_to(address, get_time() + kReadinessTimeout); socket.ok()) {
+    nbd::ClientTls tls{std::move(credentials), address.host};
+    const Result<std::vector<std::string>> replies =
+        co_await run_handshake<std::vector<std::string>>(*std::move(socket), std::move(tls), exchange_readiness);
+    if (replies.ok() && replies->size() == 1 && replies->front().size() == 1)
+      readiness = static_cast<nbd::Readiness>(replies->front().front());
+  }
+  if (has_failed) {
+    poll->failed_controller = readiness;
+  } else {
+    poll->has_able_successor |= readiness != nbd::Readiness::kUnable;
+  }
+  --poll->pending_count;
+  poll->changed.notify_all();
 }
 
 }  // namespace
@@ -288,6 +321,21 @@ Task<Result<std::vector<nbd::AttachmentEntry>>> Controllers::run_operation(Searc
   if (request.operation == nbd::AttachmentOperation::kAttach && entries.size() != 1)
     co_return make_error(ErrorCode::kInternal, "the controller answered `attach` with {} entries", entries.size());
   co_return entries;
+}
+
+Task<ErrorScope> Controllers::find_error_scope(std::string volume, std::string failed_address) {
+  const std::vector<HostPort> addresses = find_controllers(volume);
+  const auto poll = std::make_shared<ReadinessPoll>();
+  poll->pending_count = addresses.size();
+  for (const HostPort& address : addresses)
+    query_readiness(poll, address, format_host_port(address) == failed_address, configuration_.tls_credentials);
+  const auto is_serving = [&] { return poll->failed_controller == nbd::Readiness::kServing; };
+  const auto is_decided = [&] {
+    return poll->pending_count == 0 || is_serving() || (poll->failed_controller && poll->has_able_successor);
+  };
+  co_await poll->changed.wait_until(is_decided, get_time() + kReadinessTimeout);
+  if (is_serving()) co_return ErrorScope::kRequest;
+  co_return poll->has_able_successor ? ErrorScope::kController : ErrorScope::kSet;
 }
 
 }  // namespace ecvol::agent

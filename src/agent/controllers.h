@@ -21,6 +21,13 @@ struct ControllerConnection {
   std::string address;
 };
 
+// What an EIO from a controller means for its client.
+enum class ErrorScope : uint8_t {
+  kRequest,     // That controller serves, so the error concerns the request or an outage that has ended.
+  kController,  // It does not serve, and another one is able to.
+  kSet,         // No controller that answers is able to serve.
+};
+
 // Each call tries the controllers until one answers. Errors:
 //   kNotFound, kPermissionDenied  the answer of a controller
 //   kUnauthenticated              TLS failed with every controller
@@ -41,6 +48,8 @@ class Controllers {
   Task<Result<std::vector<std::string>>> list_exports(SearchOptions search);
   // Sets the request's host.
   Task<Result<std::vector<nbd::AttachmentEntry>>> run_operation(SearchOptions search, nbd::AttachmentRequest request);
+  // Asks every controller once. It takes at most a second, and cannot fail.
+  Task<ErrorScope> find_error_scope(std::string volume, std::string failed_address);
 
  private:
   template <typename T>

@@ -14,6 +14,7 @@ constexpr Duration kStallTimeout = 500ms;
 constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kMinReconnectDelay = 5ms;
 constexpr Duration kMaxReconnectDelay = 500ms;
+constexpr Duration kReadinessPollInterval = 250ms;
 // A search ends after this time, so that the next one uses the current configuration.
 constexpr Duration kMaxSearchDuration = 10s;
 // The rest of the protocol's limit is left for the answers to probes.
@@ -38,6 +39,7 @@ void ForwardedVolume::Request::await_suspend(std::coroutine_handle<> continuatio
 void ForwardedVolume::Request::complete(Status status) {
   --volume_.submitted_count_;
   if (absl::IsUnavailable(status)) return volume_.changed_.notify_all();
+  if (absl::IsDataLoss(status)) return volume_.hold_error(*this, std::move(status));
   volume_.finish_request(*this, std::move(status));
 }
 
@@ -98,16 +100,61 @@ void ForwardedVolume::send_requests() {
   }
 }
 
-void ForwardedVolume::finish_request(Request& request, Status status) {
+void ForwardedVolume::remove_sent_request(Request& request) {
   sent_.erase(request.position_);
   window_bytes_ -= request.window_bytes_;
   if (request.is_write()) sent_writes_.erase(request.offset);
+}
+
+void ForwardedVolume::finish_request(Request& request, Status status) {
+  remove_sent_request(request);
   progress_time_ = get_time();
   reconnect_delay_ = {};
   if (is_outdated() || connection_.client == nullptr) changed_.notify_all();
   send_requests();
   request.result_ = std::move(status);
   request.continuation_.resume();
+}
+
+void ForwardedVolume::hold_error(Request& request, Status error) {
+  if (controllers_.get_configuration().controllers.size() == 1) return finish_request(request, std::move(error));
+  request.result_ = std::move(error);
+  held_.push_back(&request);
+  // close_connection() may be waiting for this answer.
+  changed_.notify_all();
+  if (!std::exchange(is_resolving_errors_, true)) resolve_held_errors();
+}
+
+// The held requests stall the volume, so maintain_connection() moves them to the successor once it serves.
+DetachedTask ForwardedVolume::resolve_held_errors() {
+  const std::shared_ptr<ForwardedVolume> self = shared_from_this();
+  co_await yield_execution();
+  for (bool is_error_outdated = false; !held_.empty();) {
+    const TimePoint connect_time = connect_time_;
+    const ErrorScope scope = co_await controllers_.find_error_scope(volume_, connection_.address);
+    if (scope == ErrorScope::kController) {
+      if (!std::exchange(is_error_outdated, true))
+        spdlog::info("{}: holding the errors of {}, because another controller is able to serve", volume_,
+                     connection_.address);
+      co_await sleep_for(kReadinessPollInterval);
+      continue;
+    }
+    if (connect_time_ != connect_time) continue;
+    // The controller has got its disks back before the takeover.
+    const bool should_repeat = std::exchange(is_error_outdated, false) && scope == ErrorScope::kRequest;
+    for (size_t count = held_.size(); count != 0 && !held_.empty(); --count) {
+      Request& request = *held_.front();
+      held_.pop_front();
+      if (should_repeat) {
+        remove_sent_request(request);
+        request.position_ = waiting_.insert(waiting_.begin(), &request);
+      } else {
+        finish_request(request, std::move(request.result_));
+      }
+    }
+    send_requests();
+  }
+  is_resolving_errors_ = false;
 }
 
 void ForwardedVolume::fail_waiting_requests(const Status& error) {
@@ -169,6 +216,7 @@ Task<> ForwardedVolume::close_connection(std::string_view reason) {
   }
   connection_.client.reset();
   co_await changed_.wait_until([this] { return submitted_count_ == 0; });
+  held_.clear();
   waiting_.splice(waiting_.begin(), sent_);
   sent_writes_.clear();
   window_bytes_ = 0;

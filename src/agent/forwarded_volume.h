@@ -7,10 +7,13 @@
 //       connected. No write of a client that had closed before either is sent after it, or is unanswered at it.
 //   F3  Unanswered writes do not overlap, so a repetition cannot undo another write. A read is not sent while another
 //       client has an overlapping, unanswered write: the controller sees one connection, and cannot order the two.
+//   F4  EIO reaches the client only if its controller serves, or no other controller is able to. A controller cannot
+//       tell its own isolation from an outage of the set, and the agent may be the only one that reaches both.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <list>
 
 #include "agent/controllers.h"
@@ -71,7 +74,10 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   uint64_t count_window_bytes(const Request& request) const;
   bool can_send(const Request& request) const;
   void send_requests();
+  void remove_sent_request(Request& request);
   void finish_request(Request& request, Status status);
+  void hold_error(Request& request, Status error);
+  DetachedTask resolve_held_errors();
   void fail_waiting_requests(const Status& error);
   bool confirm_clients();
 
@@ -93,6 +99,9 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   size_t submitted_count_ = 0;                             // Of `sent_`: those that the NbdClient has not completed.
   absl::btree_map<uint64_t, const Request*> sent_writes_;  // By offset.
   uint64_t window_bytes_ = 0;  // Of the requests in `sent_` that were sent behind an unanswered write.
+  // Of `sent_`: those that the controller has answered with EIO (F4).
+  std::deque<Request*> held_;
+  bool is_resolving_errors_ = false;
 
   ControllerConnection connection_;
   // A local handshake, and a write to a read-only export, need a connection whose search began after them.

@@ -1,5 +1,8 @@
 #include "daemon/export_provider.h"
 
+#include <algorithm>
+
+#include "admin/health.h"
 #include "daemon/attachment_operations.h"
 #include "daemon/volume_export.h"
 
@@ -35,6 +38,17 @@ Task<Result<std::vector<nbd::AttachmentEntry>>> ExportProvider::run_attachment_r
   ECVOL_CO_RETURN_IF_ERROR(admit_client(client));
   co_return co_await run_on(services_.control_executor,
                             run_agent_request(*this, std::move(client), std::move(request)));
+}
+
+Result<nbd::Readiness> ExportProvider::get_readiness(const NbdClientInfo& client) {
+  ECVOL_RETURN_IF_ERROR(get_policy()->admit_client(client));
+  const SetStatus status = services_.controller.get_status();
+  if (status.state == SetState::kUnavailable) return nbd::Readiness::kUnable;
+  if (status.is_active) return is_serving(status) ? nbd::Readiness::kServing : nbd::Readiness::kAble;
+  const auto usable_count = std::ranges::count_if(status.members, [](const MemberStatus& member) {
+    return member.is_reachable && member.state == MemberState::kInSync;
+  });
+  return usable_count != 0 && usable_count >= status.data_count ? nbd::Readiness::kAble : nbd::Readiness::kUnable;
 }
 
 // An identity gets the same refusal whether another tenant's volume exists or not.

@@ -8,6 +8,9 @@
 // answers with a request of type kCommandProbeAnswer whose cookie is the probe's token, and that request gets no reply.
 // The answer confirms that the authors of all earlier, unanswered writes were connected after the probe was sent. A
 // TCP acknowledgement confirms nothing on such a connection.
+//
+// kOptReadiness has no data. Every controller answers at once, with one kRepReadiness whose only byte is a Readiness,
+// and then NBD_REP_ACK.
 #pragma once
 
 #include <string>
@@ -20,7 +23,9 @@ namespace ecvol::nbd {
 
 inline constexpr uint32_t kOptAttachment = 0x45430001;
 inline constexpr uint32_t kOptProbes = 0x45430002;
+inline constexpr uint32_t kOptReadiness = 0x45430010;
 inline constexpr uint32_t kRepAttachment = 0x45430001;
+inline constexpr uint32_t kRepReadiness = 0x45430010;
 inline constexpr uint32_t kProbeMagic = 0x45435052;
 inline constexpr Command kCommandProbeAnswer{0x4543};
 // The answer follows the requests in transit, so the server must read past a waiting write. At most this many bytes lie
@@ -38,6 +43,12 @@ struct Probe {
   Uint64 token;
 };
 static_assert(sizeof(Probe) == sizeof(SimpleReplyHeader));
+
+enum class Readiness : uint8_t {
+  kUnable,   // More than p members are lost to this controller, or its takeover is blocked.
+  kAble,     // It does not serve, but reaches enough members.
+  kServing,  // It serves, with at most p members lost.
+};
 
 struct HostIdentity {
   bool operator==(const HostIdentity&) const = default;

@@ -141,7 +141,10 @@ class NbdExportProvider {
                                                                                  nbd::AttachmentRequest /*request*/) {
     co_return absl::UnimplementedError("this server has no attachments");
   }
-  // For the errors of the three above, failed TLS handshakes, and connections beyond the limit.
+  virtual Result<nbd::Readiness> get_readiness(const NbdClientInfo& /*client*/) {
+    return absl::UnimplementedError("this server has no standbys");
+  }
+  // For the errors of the functions above, failed TLS handshakes, and connections beyond the limit.
   virtual void report_refusal(const NbdClientInfo& /*client*/, const Status& /*reason*/) {}
 };
 

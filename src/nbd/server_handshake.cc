@@ -120,8 +120,8 @@ class Handshake {
       if (option_ == kOptExportName) co_return reason;
       co_return add_final_reply(kRepErrTlsReqd, "this server requires TLS");
     }
-    const bool takes_no_data =
-        option_ == kOptList || option_ == kOptStartTls || option_ == kOptStructuredReply || option_ == kOptProbes;
+    const bool takes_no_data = option_ == kOptList || option_ == kOptStartTls || option_ == kOptStructuredReply ||
+                               option_ == kOptProbes || option_ == kOptReadiness;
     if (takes_no_data && !data_.empty()) co_return add_final_reply(kRepErrInvalid, "this option takes no data");
     switch (option_) {
       case kOptExportName:
@@ -144,6 +144,8 @@ class Handshake {
         co_return handle_meta_context();
       case kOptAttachment:
         co_return co_await handle_attachment_request();
+      case kOptReadiness:
+        co_return handle_readiness();
       case kOptProbes:
         session_.answers_probes = true;
         co_return add_final_reply(kRepAck);
@@ -158,6 +160,13 @@ class Handshake {
     if (!names.ok()) co_return add_provider_error(report_refusal(names.status()));
     for (const std::string& name : *names) add_reply(kRepServer, encode_string(name));
     co_return add_final_reply(kRepAck);
+  }
+
+  Status handle_readiness() {
+    const Result<Readiness> readiness = options_.provider->get_readiness(session_.client);
+    if (!readiness.ok()) return add_provider_error(report_refusal(readiness.status()));
+    add_reply(kRepReadiness, std::string(1, static_cast<char>(*readiness)));
+    return add_final_reply(kRepAck);
   }
 
   Task<Status> handle_attachment_request() {

@@ -43,8 +43,7 @@ def wait_for_writes(cluster):
 @pytest.mark.parametrize("verb, servers", [("kill", ("server6", "server0")), ("pause", ("server6", "server1")),
                                            ("cut", ("server6", "server3")), ("erase", ("server0", "server1"))])
 def test_loss_of_two_servers_fails_no_request(start_cluster, start_agent, work_directory, verb, servers):
-    # The next test has the race between a cut-off controller's I/O timeout and the takeover.
-    cluster = start_spread_set(start_cluster, *(["engine.io_timeout=60s"] if verb == "cut" else []))
+    cluster = start_spread_set(start_cluster)
     agent = start_agent(cluster)
     for name in ("a", "b"):
         cluster.create_volume(name, "8MiB")
@@ -70,13 +69,35 @@ def test_loss_of_two_servers_fails_no_request(start_cluster, start_agent, work_d
                 "--resume-timeout", "60s")
 
 
-@pytest.mark.xfail(strict=True, raises=NbdError, reason="the controller takes its isolation for an outage of the set")
 def test_slow_takeover_from_a_cut_off_controller_fails_no_request(start_cluster, start_agent, start_client):
     cluster = start_spread_set(start_cluster, "engine.lease_duration=20s")
     cluster.create_volume("db", "8MiB")
     client = start_client(start_agent(cluster).get_uri("db"))
     cluster.run_verb("cut", "server6")
     client.write_value(1)
+
+
+def test_controller_that_reconnects_before_the_takeover_fails_no_request(start_cluster, start_agent, start_client):
+    cluster = start_spread_set(start_cluster, "engine.lease_duration=60s")
+    cluster.create_volume("db", "8MiB")
+    agent = start_agent(cluster)
+    client = start_client(agent.get_uri("db"))
+    cluster.run_verb("cut", "server6")
+    cookie = client.start_write(1)
+    wait_until(lambda: "another controller is able" in agent.log_path.read_text(), "a held error")
+    cluster.run_verb("heal", "server6")
+    client.wait_for_request(cookie)
+    assert client.read_values() == [1]
+
+
+def test_outage_of_the_set_fails_requests_through_the_agent(start_cluster, start_agent, start_client):
+    cluster = start_spread_set(start_cluster)
+    cluster.create_volume("db", "8MiB")
+    client = start_client(start_agent(cluster, "--request-timeout", "1h").get_uri("db"))
+    for server in ("server2", "server3", "server4"):
+        cluster.run_verb("kill", server)
+    with pytest.raises(NbdError, match="EIO"):
+        client.write_value(1)
 
 
 def test_status_counts_the_servers_that_may_fail(start_cluster):
