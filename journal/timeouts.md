@@ -28,3 +28,19 @@ in which the set held nothing but such blocks.
 
 The first version counted a pause of the controller toward a request's age. Campaigns 1 and 85003 then failed: a controller that had been deposed during a pause of over 3.4 s
 lost its sessions 0.1 s before it read the new term, and failed every old and new request meanwhile. A pause now counts only during an outage that the controller already knew of, and [has watched for `absence_timeout`](bugs/resumed-controller-fails-requests.md).
+
+## One rule
+
+By 4.0.0 the rule had grown exceptions: a timer for slow reads that failed writes to any row, plain deadlines for trims, and a flag by which a read stayed blocked. It also judged only the present,
+so a request whose outage ended just in time could be answered late. Seven known issues followed from that. `is_request_expired` now has three inputs: the age, whether the request is, was or was never
+blocked, and whether the controller may have caused the losses itself. `ExpiryRuleTest` enumerates its states and 150,000 timelines.
+
+| Option | Verdict |
+|---|---|
+| One threshold for a request that was ever blocked | Not built. It would fail requests that finish 0.1 s after their outage, and a slow sector that answers. |
+| Remembering every outage | Not built. A reconnection of 50 ms would fail the whole backlog of an overloaded set, so only an outage of `absence_timeout` counts. |
+| Remembering damaged rows for the whole set | Removed. It failed writes to intact rows. Each reader now remembers only its own. |
+
+A request that has waited in the server gets at least a quarter of `io_timeout` in the engine unless it is blocked. Otherwise the backlog of an outage would fail on a healthy set.
+
+**Cost.** A request that an outage and slow disks have delayed by 4.5 s together now fails, where it used to succeed late.

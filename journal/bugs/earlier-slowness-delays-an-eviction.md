@@ -1,4 +1,4 @@
-# Open: a slow disk is left out late if other disks were slow before
+# A slow disk is left out late if other disks were slow before
 
 **Found by** the simulator's seed 64010892 at 4dbee0c, run and traced by a model.
 
@@ -11,4 +11,6 @@ Another disk had been slow until 0.1 s before. The lag grew with the time, so th
 **Rejected without a trial.** A shorter period. The oldest write has waited behind earlier ones, so a period of only its lag compares a busy disk with idle ones,
 and can [evict the slowest of similar disks](slowest-similar-disk-is-evicted.md). That costs redundancy, while this fault costs time. A half-full journal evicts by another rule, which is not affected.
 
-**Tests.** `SlowZeroingTest.WriteMeetsTheBoundAfterAnotherDiskWasSlow` is the expected failure. `WriteMeetsTheBoundBesideOneSlowDisk` passes, and differs only in the earlier slowness.
+**Fix.** A member also counts as faster by the shorter period, if it has answered writes in it. The time for each byte is then compared, so an idle disk gains nothing.
+
+**Tests.** `SlowZeroingTest.WriteMeetsTheBoundAfterAnotherDiskWasSlow` failed before the fix. `WriteMeetsTheBoundBesideOneSlowDisk` passes, and differs only in the earlier slowness.

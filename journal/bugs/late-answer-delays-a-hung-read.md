@@ -1,4 +1,4 @@
-# Open: one late answer delays the detection of a hung read
+# One late answer delays the detection of a hung read
 
 **Found by** the simulator's seed 63045821 at 79bfeab, run and traced by a model.
 
@@ -13,4 +13,7 @@ on disks whose answers are further apart than that, queued reads counted as hung
 
 **Not built.** A wait in proportion to the late answer's latency would still fail those requests when a small read precedes a large one.
 
-**Test.** `LateAnswerTest.HungRowGetsItsErrorInTime` is the expected failure.
+**Fix.** The probe that a verdict needs was sent only after that wait, which cost two further checks. It now precedes the wait's end by `absence_timeout`.
+So the error comes about 4.3 s after the disks have answered the reads before it.
+
+**Test.** `LateAnswerTest.HungRowGetsItsErrorInTime`

@@ -36,15 +36,15 @@ The batch now goes on after `absence_timeout`. The row becomes undestageable, so
 A row is deferred only once, because a slow sector that answers would otherwise never be destaged. In the simulator, with the times scaled to the defaults, the longest write to an intact row beside one such row fell from about 3 s to 1 s.
 Of 36 combinations of fault, dead members, rows (1 to 8) and interval, 6 failed writes before and none does now. The cost is that second wait for a slow sector.
 
-**What remains.** Each batch with such a row still takes `absence_timeout`, and only four to six run at once. Forty rows written at once failed 16 writes to intact rows in the simulator.
-Deferring a row at its first late read would end that, but would make rows undestageable in every overload. Not built.
+**Bursts.** Each batch with such a row still took `absence_timeout`, and only four to six run at once. Forty rows written at once failed 16 writes to intact rows in the simulator.
+Such rows now block no other request. For `io_timeout` after the first one, a batch defers its late rows after an eighth of that time, unless every disk is late, as in an overload.
+Without that, the longest write to an intact row took 1.26 s against the simulator's bound of 0.5 s. Deferring only rows with more than p late reads gave 0.88 s: with p + 1 hung disks a read is not hedged, so it has one.
 
-A disk that holds some requests and answers others keeps its session for 4 s (S1). If p other members are lost, a request that has already waited can then succeed after more than 5 s, as in the simulator's seed 61006551.
-P4 does not call that disk unreachable, but the simulator's monitor does. Counting the request as blocked would turn a late success into an error. Not built.
+A disk that holds some requests and answers others keeps its session for 4 s (S1). A request that an outage had delayed could then succeed after more than 5 s. It now fails by [the rule](../timeouts.md#one-rule).
 
 A simulated run had writes that waited 0.56 s, against its bound of 0.5 s, for an extent while freeing stalled after a loss of the checksum log. That is not traced.
 The server's estimate of a wait in the socket has no directed test. The campaigns of CI do not use `--media-error-overlap 12s`.
 
 **Tests.** `UnreadableRowLoadTest.*`, which failed before the third fix. `VolumeExportTest.WaitCountsTowardTheTimeoutOnlyBehindAFailedRequest` and `UnreadableRowTest.TimeoutIncludesTheWaitBeforeTheEngine` cover the first.
 `VolumeAdmissionTest.WaitCountsIfItBeganSoonAfterAFailure` failed before the second.
-`FaultyRowWriteTest.*` covers the deferred rows. Its burst and `HeldRecordTest.*` are the expected failures.
+`FaultyRowWriteTest.*` covers the deferred rows. Its burst and `HeldRecordTest.*` failed before the last fixes.

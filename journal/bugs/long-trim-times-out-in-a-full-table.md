@@ -8,8 +8,7 @@
 
 **Fix.** Pauses postpone that deadline, as they do a command's. The tester's script then passes.
 
-**What remains.** Slow disks or a queue of trims can still use up the 3.4 s. The trim then changes nothing.
+**Second fix.** Slow disks could still use up the 3.4 s, so the trim now follows [the rule](../timeouts.md#one-rule). It is blocked only if every trim that holds space is undecided or has had a write fail.
+It gets `ENOSPC` only if no trim holds any.
 
-**Rejected without a trial.** Waiting for as long as another trim holds the space. That trim can be undecided, or wait for a damaged row in another lane, so the waiting request would get no reply at all.
-
-**Tests.** `LongTrimTest.PauseFailsNoTrimInAFullVolumeTable` fails without the fix. `SlowDisksFailNoTrimInAFullVolumeTable` is the expected failure.
+**Tests.** `LongTrimTest.PauseFailsNoTrimInAFullVolumeTable` fails without the fix. `SlowDisksFailNoTrimInAFullVolumeTable` failed before the second.

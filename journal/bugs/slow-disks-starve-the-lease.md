@@ -17,3 +17,6 @@
 
 **Tests.** `FailoverTest.ReadEndsWhileEveryDiskIsSlowerThanTheLease`, `*StandbyTest.LeavesAControllerWithOnlySlowDisksAlone*` and `*StandbyTest.StopsPreempting*`.
 `FailoverTest.LateConfirmationOfAnEarlierLeaseAnswersNoRead` guards the safety. `SlowWriteStandbyTest.NeverPreemptsTheController` is the expected failure.
+
+**Not built.** Counting a preemption as the controller's own fault in [the rule](../timeouts.md#one-rule). A reservation only closes the connections, and the controller takes the disks back before the standby's
+first write, so nothing tells it from flapping disks. With writes of 75 to 95 ms, 9 of 12 simulated runs had errors.

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -270,9 +269,8 @@ TEST_F(SlowZeroingTest, WriteMeetsTheBoundBesideOneSlowDisk) {
   write_trimmed_extent(/*earlier_delay=*/0ms);
 }
 
-// journal/bugs/earlier-slowness-delays-an-eviction.md
 TEST_F(SlowZeroingTest, WriteMeetsTheBoundAfterAnotherDiskWasSlow) {
-  expect_known_bug("P4: a request to host 1 took", [this] { write_trimmed_extent(/*earlier_delay=*/20ms); });
+  write_trimmed_extent(/*earlier_delay=*/20ms);
 }
 
 }  // namespace

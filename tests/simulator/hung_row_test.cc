@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -121,7 +120,6 @@ TEST(HeldComparisonTest, ReadOutlastsOneDiskThatHoldsItsSpareBlock) {
   EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
-// journal/bugs/late-answer-delays-a-hung-read.md
 TEST(LateAnswerTest, HungRowGetsItsErrorInTime) {
   TestSet set(2, 1);
   VolumeModel& volume = set.create_full_volume();
@@ -135,28 +133,24 @@ TEST(LateAnswerTest, HungRowGetsItsErrorInTime) {
   set.start_request(volume, {RequestType::kRead, 8 * kBlockSize, 16 * kBlockSize});
   set.run_for(15ms);
   set.set_delay_function(nullptr);
-  expect_known_bug("P4: a request to host 1 took",
-                   [&] { EXPECT_TRUE(absl::IsUnavailable(set.read_blocks(volume, 0))); });
+  EXPECT_TRUE(absl::IsUnavailable(set.read_blocks(volume, 0)));
   for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
   set.run_for(1s);
 }
 
-// journal/bugs/late-replies-during-long-media-errors.md
 TEST(HeldRecordTest, WriteThatADiskHoldsAfterAnOutageMeetsTheBound) {
-  expect_known_bug("P4: a request to host 1 took", [] {
-    TestSet set(2, 1);
-    VolumeModel& volume = set.create_full_volume();
-    const uint32_t member = set.find_home(volume, 0).member_index;
-    set.remove_member(member);
-    set.get_disk((member + 1) % 3).power_off();
-    set.get_disk((member + 2) % 3).set_delay_function([&set](const OperationInfo& operation) {
-      return set.is_data_record_write(operation) ? 300ms : 0ms;
-    });
-    set.start_request(volume, {RequestType::kWrite, 0, kBlockSize / 2});
-    set.run_for(250ms);
-    set.get_disk((member + 1) % 3).power_on();
-    set.run_for(1s);
+  TestSet set(2, 1);
+  VolumeModel& volume = set.create_full_volume();
+  const uint32_t member = set.find_home(volume, 0).member_index;
+  set.remove_member(member);
+  set.get_disk((member + 1) % 3).power_off();
+  set.get_disk((member + 2) % 3).set_delay_function([&set](const OperationInfo& operation) {
+    return set.is_data_record_write(operation) ? 300ms : 0ms;
   });
+  set.start_request(volume, {RequestType::kWrite, 0, kBlockSize / 2});
+  set.run_for(250ms);
+  set.get_disk((member + 1) % 3).power_on();
+  set.run_for(1s);
 }
 
 // The second member answers no read, so it cannot show that its sector hangs too.
@@ -228,12 +222,9 @@ TEST_F(FaultyRowWriteTest, SlowMediaErrorsFailNoWriteToAnIntactRow) {
   EXPECT_EQ(count_failed_intact_writes({.delay = 250ms}, /*row_count=*/8, /*interval=*/100ms), 0);
 }
 
-// journal/bugs/late-replies-during-long-media-errors.md
 TEST_F(FaultyRowWriteTest, BurstToManyHungRowsFailsNoWriteToAnIntactRow) {
-  expect_known_bug("writes to intact rows have failed", [this] {
-    EXPECT_EQ(count_failed_intact_writes({.kind = ReadFault::Kind::kTimeout}, /*row_count=*/40, /*interval=*/0ms), 0)
-        << "writes to intact rows have failed";
-  });
+  EXPECT_EQ(count_failed_intact_writes({.kind = ReadFault::Kind::kTimeout}, /*row_count=*/40, /*interval=*/0ms), 0)
+      << "writes to intact rows have failed";
 }
 
 }  // namespace

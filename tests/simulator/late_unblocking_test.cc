@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -25,11 +24,8 @@ TEST(LateUnblockingTest, WriteMeetsTheBoundAfterAShortOrALongOutage) {
   for (const Duration duration : {50ms, 400ms}) write_unmapped_extent_after_outage(duration);
 }
 
-// journal/bugs/late-end-of-an-outage-delays-a-reply.md
 TEST(LateUnblockingTest, WriteMeetsTheBoundAfterAnOutageOfAnyDuration) {
-  expect_known_bug("P4: a request to host 1 took", [] {
-    for (Duration duration = 50ms; duration < 400ms; duration += 10ms) write_unmapped_extent_after_outage(duration);
-  });
+  for (Duration duration = 50ms; duration < 400ms; duration += 10ms) write_unmapped_extent_after_outage(duration);
 }
 
 }  // namespace

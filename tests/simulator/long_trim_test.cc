@@ -390,17 +390,14 @@ TEST(LongTrimTest, PauseFailsNoTrimInAFullVolumeTable) {
   set.verify_volumes();
 }
 
-// journal/bugs/long-trim-times-out-in-a-full-table.md
 TEST(LongTrimTest, SlowDisksFailNoTrimInAFullVolumeTable) {
-  expect_known_bug("the volume table has no space for a trim", [] {
-    FullTableSet set;
-    set.get_cluster().suspend_reply_bound_until(kNoDeadline);
-    set.set_delay_function(
-        [&set](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 80ms : 0ms; });
-    set.start_trims();
-    set.run_for(10s);
-    set.expect_successful_trims();
-  });
+  FullTableSet set;
+  set.get_cluster().suspend_reply_bound_until(kNoDeadline);
+  set.set_delay_function(
+      [&set](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 80ms : 0ms; });
+  set.start_trims();
+  set.run_for(10s);
+  set.expect_successful_trims();
 }
 
 TEST(LongTrimTest, IsRefusedWhileTheCatalogIsDamaged) {

@@ -43,11 +43,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         co_await array_.checksums_loaded.wait(load_ticket, now + kLoadPollInterval);
         continue;
       }
-      // A reader that does not wait for members holds rows or a takeover up, so slow disks also end it at its deadline.
-      const bool is_blocked =
-          options_.waits_for_members ? has_blocked_row_ || is_delayed_by_failures(now) : now >= options_.deadline;
       if (outcome == Outcome::kComplete || (outcome == Outcome::kBlocked && !waits_for_members) ||
-          array_.sessions.try_expire_request(options_.deadline, now, is_blocked || options_.is_blocked)) {
+          array_.sessions.try_expire_request(options_.deadline, now, get_blockage(now))) {
         break;
       }
       if (outcome == Outcome::kDeferred) {
@@ -142,19 +139,30 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
   void record_failures(RowRead& row, BitMask positions) {
     row.failed = row.failed | positions;
-    if (has_excess_failures(row) && get_time() >= start_time_ + array_.context.timeouts.redundant_read_timeout)
+    if (!has_excess_failures(row)) return;
+    has_found_excess_failures_ = true;
+    if (get_time() >= start_time_ + array_.context.timeouts.redundant_read_timeout)
       array_.sessions.record_excess_read_failures();
   }
 
   bool should_defer_row(const RowRead& row, TimePoint now) const {
-    return row.is_deferrable && options_.deferred_reads != nullptr && !row.failed.is_empty() &&
-           now >= start_time_ + array_.context.options.absence_timeout && has_excess_failures(row);
+    if (!row.is_deferrable || options_.deferred_reads == nullptr) return false;
+    // Such rows come in runs, and each would hold the journal's tail up (P7). So after the first one a late read
+    // suffices, unless all disks are late, as in an overload.
+    if (const Duration timeout = array_.context.timeouts.redundant_read_timeout;
+        now >= start_time_ + timeout && array_.sessions.has_excess_read_failures() &&
+        !channels_.get_answering_members(now, timeout).is_empty()) {
+      return true;
+    }
+    return !row.failed.is_empty() && now >= start_time_ + array_.context.options.absence_timeout &&
+           has_excess_failures(row);
   }
 
-  // A slow sector may still answer, so it gets the request's whole timeout.
-  bool is_delayed_by_failures(TimePoint now) const {
-    return now >= std::max(options_.deadline, start_time_ + array_.context.timeouts.redundant_read_timeout) &&
-           array_.sessions.has_excess_read_failures();
+  Blockage get_blockage(TimePoint now) const {
+    // A reader that does not wait for members holds rows or a takeover up, so slow disks also end it at its deadline.
+    if (!options_.waits_for_members) return now >= options_.deadline ? Blockage::kPresent : Blockage::kNone;
+    if (has_blocked_row_) return Blockage::kPresent;
+    return options_.was_blocked || has_found_excess_failures_ ? Blockage::kPast : Blockage::kNone;
   }
 
   bool is_waiting_for_checksums() const {
@@ -473,6 +481,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   size_t round_request_count_ = 0;
   bool has_blocked_row_ = false;  // The connected members cannot supply a row of this round.
   bool has_new_session_ = false;  // Since the previous round.
+  bool has_found_excess_failures_ = false;
   bool is_outage_ = false;
   bool is_finished_ = false;
   Notifier answered_;

@@ -118,11 +118,18 @@ Task<bool> CatalogStore::add_volumes(std::vector<VolumeEntry> entries) {
   co_return co_await store_blocks(std::move(indexes));
 }
 
-Task<bool> CatalogStore::store_trim(uint32_t volume_id, StoredTrim trim) {
+Task<TrimStoreResult> CatalogStore::store_trim(uint32_t volume_id, StoredTrim trim) {
   VolumeEntry entry = *find_volume(volume_id);
   entry.trim = trim;
-  if (!choose_table_block(entry, /*reserve_size=*/0)) co_return false;
-  co_return co_await store_entry(std::move(entry), /*reserve_size=*/0);
+  TrimStoreResult result;
+  if (choose_table_block(entry, /*reserve_size=*/0)) {
+    result.is_stored = co_await store_entry(std::move(entry), /*reserve_size=*/0);
+  } else {
+    const auto has_trim = [](const VolumeEntry& other) { return other.trim.blocks.get_count() != 0; };
+    for (const std::vector<VolumeEntry>& entries : table_)
+      result.other_trim_count += std::ranges::count_if(entries, has_trim);
+  }
+  co_return result;
 }
 
 std::vector<uint64_t> CatalogStore::move_to_table_block(VolumeEntry entry, size_t table_index) {

@@ -56,13 +56,13 @@ class CatalogStore {
   void set_former_name_holders(std::vector<FormerNameHolder> holders);
 
   // These commit in the order in which they start, and return false if the scope stops. A volume changes atomically.
-  // store_volume() keeps the volume's trim. store_trim() also returns false if the table has no space.
+  // store_volume() keeps the volume's trim. store_trim() also fails if the table has no space.
   Task<bool> store_volume(VolumeEntry entry);
   // Atomic for all `entries`.
   Task<bool> add_volumes(std::vector<VolumeEntry> entries);
   // The same for existing volumes. It keeps their trims, and takes the ids of their new snapshots.
   Task<bool> store_volumes(std::vector<VolumeEntry> entries);
-  Task<bool> store_trim(uint32_t volume_id, StoredTrim trim);
+  Task<TrimStoreResult> store_trim(uint32_t volume_id, StoredTrim trim);
   Task<bool> erase_volume(uint32_t volume_id);
   // `extents` are sorted.
   Task<bool> store_extent_owners(std::vector<uint32_t> extents, ExtentOwner owner);

@@ -102,21 +102,29 @@ bool LagMonitor::is_slow(uint32_t slot, TimePoint now) const {
   if (wait < lag / 2) return false;
   // A member that has just returned has not shown that it is faster.
   const BitMask compared_members = find_sample(now - context_.timeouts.eviction_lag).connected_members;
-  const auto bytes =
-      static_cast<double>(sessions_.get_statistics(slot).submitted_home_bytes - start.slots[slot].answered_bytes);
+  const Sample& recent_start = find_sample(now - lag);
   uint32_t responsive_count = 0;
   for (const uint32_t member : compared_members& sessions_.get_connected_members()) {
-    // A round that is shorter than a sample interval counts as no wait, so the time for each byte is compared too.
-    const SlotStatistics& statistics = sessions_.get_statistics(member);
-    const auto member_bytes = static_cast<double>(statistics.answered_home_bytes - start.slots[member].answered_bytes);
-    const double member_seconds =
-        to_seconds(statistics.home_write_duration.load() - start.slots[member].write_duration);
-    if (member_bytes != 0 && kStalledCostFactor * member_seconds * bytes > to_seconds(wait) * member_bytes) continue;
+    // A member that was slow before that write was queued has to show its speed with later writes of its own.
+    const bool has_recent_writes =
+        sessions_.get_statistics(member).answered_home_bytes != recent_start.slots[member].answered_bytes;
     if (get_lag(member, now) <= context_.timeouts.max_responsive_lag &&
-        kSlowWaitFactor * get_disk_wait(member, start) <= wait)
+        (is_faster_since(member, slot, wait, start) ||
+         (has_recent_writes && is_faster_since(member, slot, get_disk_wait(slot, recent_start), recent_start))))
       ++responsive_count;
   }
   return responsive_count >= context_.layout.data_count;
+}
+
+bool LagMonitor::is_faster_since(uint32_t member, uint32_t slot, Duration wait, const Sample& start) const {
+  const auto bytes =
+      static_cast<double>(sessions_.get_statistics(slot).submitted_home_bytes - start.slots[slot].answered_bytes);
+  // A round that is shorter than a sample interval counts as no wait, so the time for each byte is compared too.
+  const SlotStatistics& statistics = sessions_.get_statistics(member);
+  const auto member_bytes = static_cast<double>(statistics.answered_home_bytes - start.slots[member].answered_bytes);
+  const double member_seconds = to_seconds(statistics.home_write_duration.load() - start.slots[member].write_duration);
+  if (member_bytes != 0 && kStalledCostFactor * member_seconds * bytes > to_seconds(wait) * member_bytes) return false;
+  return kSlowWaitFactor * get_disk_wait(member, start) <= wait;
 }
 
 }  // namespace ecvol

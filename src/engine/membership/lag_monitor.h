@@ -41,6 +41,8 @@ class LagMonitor {
   const Sample& find_sample(TimePoint time) const;
   Duration get_disk_wait(uint32_t slot, const Sample& start) const;
   bool is_slow(uint32_t slot, TimePoint now) const;
+  // Whether `member` has waited far less for its disk than the `wait` of `slot`, in total and for each byte.
+  bool is_faster_since(uint32_t member, uint32_t slot, Duration wait, const Sample& start) const;
   // Whether the disk has recently needed far more time for each byte than k others.
   bool is_stalled(uint32_t slot, TimePoint now) const;
   bool is_stalled_since(uint32_t slot, const Sample& sample, TimePoint now) const;

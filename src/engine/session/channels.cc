@@ -317,13 +317,15 @@ void Channels::check_hung_reads(uint32_t slot, TimePoint now) {
     const Duration timeout = request.is_repeated ? block_timeout : first_timeout;
     const Duration age = pause_detector_.get_running_duration(request.progress_time, now);
     // A read is not hung while the disk is answering earlier ones, even if a probe can overtake that queue.
-    if (age >= timeout / 2 &&
-        sessions_.get_activity(slot).has_backlog_before(request.start_time, now - timeouts.stuck_request_timeout))
-      continue;
+    const auto has_backlog = [&](Duration duration) {
+      return age >= timeout / 2 && activity.has_backlog_before(request.start_time, now - duration);
+    };
+    // The probe precedes the end of that wait, so that the verdict needs no further one.
+    if (has_backlog(timeouts.stuck_request_timeout - context_.options.absence_timeout)) continue;
     const TimePoint overtaking_time = request.progress_time + timeout / 2;
     if (channel.answered_start_time < overtaking_time) {
       needs_probe |= age >= timeout / 2 && channel.probe_time < overtaking_time;
-    } else if (age >= timeout) {
+    } else if (age >= timeout && !has_backlog(timeouts.stuck_request_timeout)) {
       hung_reads.push_back(&request);
     }
   }

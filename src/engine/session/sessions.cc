@@ -29,8 +29,23 @@ TimePoint Sessions::get_request_deadline(TimePoint now, Duration queue_duration)
   const TimePoint deadline = now + context_.options.io_timeout;
   if (queue_duration == Duration()) return deadline;
   // `queue_duration` is an upper bound, so the request may have arrived after an outage that ended during a pause.
-  const TimePoint min_deadline = std::max(now, get_reconnect_deadline(now) + context_.timeouts.outage_margin);
+  // However long it has waited, it gets the margin to finish unless it is blocked.
+  const TimePoint min_deadline = std::max(now, get_reconnect_deadline(now)) + context_.timeouts.outage_margin;
   return std::min(deadline, std::max(deadline - queue_duration, min_deadline));
+}
+
+ExpiryInputs Sessions::get_expiry_inputs(TimePoint deadline, TimePoint now, Blockage blockage) const {
+  const TimePoint start_time = deadline - context_.options.io_timeout;
+  // Sessions that end and restart between two calls would otherwise hide every outage from the request.
+  const bool has_lost_quorum = now < quorum_loss_time_.load() + 2 * context_.timeouts.expiry_check_interval;
+  if (has_lost_quorum) blockage = Blockage::kPresent;
+  if (lasting_outage_time_.load() > start_time) blockage = std::max(blockage, Blockage::kPast);
+  if (blockage == Blockage::kNone) return {};
+  const bool is_reconnecting =
+      (has_lost_quorum || has_excess_loss()) && now < get_reconnect_deadline(now) && is_outage_short(now);
+  return {.age = now - start_time - get_pause_before_outage(deadline, now),
+          .blockage = blockage,
+          .is_controller_at_fault = is_reconnecting || is_waiting_for_switch(now)};
 }
 
 // A controller that was deposed during a pause loses its sessions before it reads the new term. Its requests must last
@@ -65,8 +80,10 @@ bool Sessions::is_waiting_for_switch(TimePoint now) const {
 }
 
 void Sessions::set_outage(bool is_outage) {
-  outage_start_time_ = is_outage ? std::min(outage_start_time_.load(), get_time()) : kNoDeadline;
+  const TimePoint now = get_time();
+  outage_start_time_ = is_outage ? std::min(outage_start_time_.load(), now) : kNoDeadline;
   if (is_outage) {
+    if (!is_outage_short(now) && !is_waiting_for_switch(now)) lasting_outage_time_ = now;
     change_outage_state(OutageState::kNone, OutageState::kWaiting);
   } else {
     outage_state_ = OutageState::kNone;

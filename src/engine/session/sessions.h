@@ -12,6 +12,7 @@
 #include "engine/metadata/validity.h"
 #include "engine/session/context.h"
 #include "engine/session/disk_activity.h"
+#include "engine/session/expiry_rule.h"
 #include "engine/session/pause_detector.h"
 
 namespace ecvol {
@@ -84,18 +85,18 @@ class Sessions {
   }
   // The deadline of a request that starts `now`, after `queue_duration` in the server.
   TimePoint get_request_deadline(TimePoint now, Duration queue_duration) const;
-  // The only rule by which a waiting request fails (P4): it is blocked now, and three quarters of the I/O timeout that
-  // ends at `deadline` have passed. The last quarter is for the transfer of payloads, which the client's bound
-  // includes.
-  bool try_expire_request(TimePoint deadline, TimePoint now, bool is_blocked) {
-    // Sessions that end and restart between two calls would otherwise hide every outage from the request.
-    const bool was_blocked = now < quorum_loss_time_.load() + 2 * context_.timeouts.expiry_check_interval;
-    is_blocked |= was_blocked;
-    if (!is_blocked || now < get_expiry_time(deadline) || is_waiting_for_switch(now)) return false;
-    if (now < get_expiry_time(deadline) + get_pause_before_outage(deadline, now)) return false;
-    if ((was_blocked || has_excess_loss()) && now < get_reconnect_deadline(now) && is_outage_short(now)) return false;
+  // Applies is_request_expired() to a request whose I/O timeout ends at `deadline`. The caller reports what it waits for
+  // in `blockage`, and this adds the outages of the whole set.
+  bool try_expire_request(TimePoint deadline, TimePoint now, Blockage blockage) {
+    if (now < get_expiry_time(deadline) ||
+        !is_request_expired(get_expiry_inputs(deadline, now, blockage), context_.options.io_timeout)) {
+      return false;
+    }
     change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
     return true;
+  }
+  bool try_expire_request(TimePoint deadline, TimePoint now, bool is_blocked) {
+    return try_expire_request(deadline, now, is_blocked ? Blockage::kPresent : Blockage::kNone);
   }
   // Whether no request expires for the switch of `member`, as of the last update_switch_wait(). It needs no executor.
   bool is_switch_awaited(uint32_t member) const { return is_switch_awaited_ && member == switching_member_; }
@@ -173,6 +174,8 @@ class Sessions {
   std::atomic<uint32_t> tail_holding_member_count = 0;
   // Slots whose last session was on a local drive.
   std::atomic<BitMask> local_slots;
+  // Members whose first attempt of this term has not failed, and whose first session has not ended.
+  std::atomic<BitMask> first_attempt_members;
   // Mirrors whose first attempt to connect has not ended.
   std::atomic<BitMask> connecting_mirrors;
   // Gets its heartbeats from Channels::run().
@@ -189,6 +192,7 @@ class Sessions {
   };
 
   TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
+  ExpiryInputs get_expiry_inputs(TimePoint deadline, TimePoint now, Blockage blockage) const;
   // Until this time, the controller may not have connected to the disks that returned during its last pause.
   TimePoint get_reconnect_deadline(TimePoint now) const {
     return pause_detector.get_last_pause_end(now) + context_.options.absence_timeout;
@@ -217,6 +221,8 @@ class Sessions {
   std::atomic<TimePoint> quorum_loss_time_ = TimePoint::min();
   std::atomic<TimePoint> excess_read_failure_time_ = TimePoint::min();
   std::atomic<TimePoint> outage_start_time_ = kNoDeadline;
+  // The last time in an outage that had lasted for `absence_timeout`. A shorter one is a reconnection.
+  std::atomic<TimePoint> lasting_outage_time_ = TimePoint::min();
   std::atomic<uint32_t> switching_member_ = 0;
   TimePoint switch_start_time_;  // Belongs to the control thread.
   std::atomic<TimePoint> switch_deadline_ = TimePoint::min();

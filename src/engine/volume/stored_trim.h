@@ -24,4 +24,9 @@ struct StoredTrim {
   std::optional<uint32_t> old_entries{};
 };
 
+struct TrimStoreResult {
+  bool is_stored = false;
+  size_t other_trim_count = 0;  // If the volume table is full: the trims whose end will free space in it.
+};
+
 }  // namespace ecvol

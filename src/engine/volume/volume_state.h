@@ -49,7 +49,8 @@ struct VolumeServices {
   // Commits that a volume no longer has these extents, and starts to free them (V5).
   std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
   // Commits the volume's trim in progress (V8). Fails if the scope stops or the volume table is full.
-  std::function<Task<bool>(uint32_t volume_id, StoredTrim trim)> store_trim;
+  std::function<Task<TrimStoreResult>(uint32_t volume_id, StoredTrim trim)> store_trim;
+  std::atomic<size_t> blocked_trim_count = 0;  // Stored trims that wait for damage beyond p.
   // As UndoLogServices::allocate_extent.
   std::function<Task<Result<uint32_t>>(uint32_t log_id, bool may_expire)> allocate_log_extent;
   std::atomic<uint64_t> snapshot_index_bytes = 0;
@@ -227,7 +228,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Both return the XOR of the checksum entries of the partial blocks. Only the first reads those blocks.
   Task<Result<uint32_t>> compute_partial_block_entries(StoredTrim trim, TimePoint deadline);
   Task<std::optional<uint32_t>> find_partial_block_entries(StoredTrim trim);
-  Task<bool> store_new_trim(const Trim& trim);
+  Task<TrimState> store_new_trim(Trim& trim);
+  // Counts the volume's stored trim in `blocked_trim_count`.
+  void set_trim_blocked(bool is_blocked);
   Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<Trim> trim);
   // Both return whether the prepared trim has committed: the first in its own term, and the second in a later one.
   Task<bool> commit_partial_blocks(WriteEntries::iterator entry, Trim& trim);
@@ -307,6 +310,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   size_t failed_count_ = 0;
   size_t map_change_count_ = 0;
   bool is_trimming_ = false;
+  bool is_trim_blocked_ = false;
   bool is_trim_undecided_ = false;  // An earlier term's prepared trim waits for an unreadable partial block.
   bool is_releasing_ = false;
   bool is_retired_ = false;

@@ -191,31 +191,37 @@ Task<std::optional<uint32_t>> VolumeState::find_partial_block_entries(StoredTrim
 }
 
 // In a full volume table, a long trim waits for the trims of other volumes to leave the reserved space.
-Task<bool> VolumeState::store_new_trim(const Trim& trim) {
-  while (!co_await services_.store_trim(id_, trim.stored)) {
-    if (fits_one_request(trim.stored.get_touched_blocks()) || is_ending() ||
-        get_time() >= services_.sessions.postpone_deadline(trim.deadline) - context_.timeouts.outage_margin) {
-      co_return false;
+Task<VolumeState::TrimState> VolumeState::store_new_trim(Trim& trim) {
+  while (true) {
+    const TrimStoreResult result = co_await services_.store_trim(id_, trim.stored);
+    if (result.is_stored) co_return trim.stored.has_partial_blocks() ? TrimState::kPrepared : TrimState::kCommitted;
+    if (fits_one_request(trim.stored.get_touched_blocks()) || is_ending()) co_return TrimState::kRefused;
+    const bool is_blocked = are_writes_blocked() || result.other_trim_count <= services_.blocked_trim_count;
+    if (services_.sessions.try_expire_request(trim.deadline, get_time(), is_blocked)) {
+      if (result.other_trim_count == 0) co_return TrimState::kRefused;
+      trim.error = context_.make_wait_error("the trims of other volumes");
+      co_return TrimState::kAborted;
     }
     co_await context_.scope.sleep_for(kTrimRetryDelay);
   }
-  co_return true;
+}
+
+void VolumeState::set_trim_blocked(bool is_blocked) {
+  if (std::exchange(is_trim_blocked_, is_blocked) != is_blocked)
+    is_blocked ? ++services_.blocked_trim_count : --services_.blocked_trim_count;
 }
 
 // A partial block has to be read, which may fail, so the record that zeroes the partial blocks is the commit.
 Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self, WriteEntries::iterator entry,
                              std::shared_ptr<Trim> trim) {
   const bool is_resumed = trim->state != TrimState::kSubmitted;
-  if (!is_resumed) {
-    const TrimState stored_state = trim->stored.has_partial_blocks() ? TrimState::kPrepared : TrimState::kCommitted;
-    trim->state = co_await store_new_trim(*trim) ? stored_state : TrimState::kRefused;
-  }
+  if (!is_resumed) trim->state = co_await store_new_trim(*trim);
   if (trim->state == TrimState::kPrepared) {
     set_failed(*entry, true);
     const bool is_committed =
         co_await (is_resumed ? are_partial_blocks_zero(trim->stored) : commit_partial_blocks(entry, *trim));
     const StoredTrim outcome{.blocks = is_committed ? trim->stored.blocks : VolumeBlockRange{}};
-    const bool is_stored = !is_ending() && co_await services_.store_trim(id_, outcome);
+    const bool is_stored = !is_ending() && (co_await services_.store_trim(id_, outcome)).is_stored;
     if (!is_stored) trim->error = absl::AbortedError("the controller is no longer active");
     trim->state = is_stored && is_committed ? TrimState::kCommitted : TrimState::kAborted;
     prepared_blocks_ = {};
@@ -229,6 +235,7 @@ Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self,
     trim->state = TrimState::kFinished;
   }
   is_trimming_ = false;
+  set_trim_blocked(false);
   remove_entry(entry);
 }
 
@@ -244,7 +251,10 @@ Task<bool> VolumeState::commit_partial_blocks(WriteEntries::iterator entry, Trim
 // An unreadable block may return zeroed or old. So the trim waits for it, unless the other block is old, the checksum
 // entries show whether the blocks have changed, or the operator has given it up.
 Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
-  const absl::Cleanup decision = [this] { is_trim_undecided_ = false; };
+  const absl::Cleanup decision = [this] {
+    is_trim_undecided_ = false;
+    set_trim_blocked(false);
+  };
   const std::array parts = {std::pair(trim.get_offset(), trim.head_size),
                             std::pair(trim.blocks.end * kBlockSize, trim.tail_size)};
   for (; !is_ending(); co_await context_.scope.sleep_for(get_rejournal_interval(context_.options))) {
@@ -264,6 +274,7 @@ Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
       if (entries) co_return entries != trim.old_entries;
     }
     if (is_ending() || services_.sessions.has_excess_loss() || std::exchange(is_trim_undecided_, true)) continue;
+    set_trim_blocked(true);
     context_.emit_event(EventSeverity::kWarning, "trim_undecided",
                         "the outcome of an interrupted trim of volume_id={} depends on the unreadable block at offset "
                         "{}; requests to offset={} length={} fail until that block returns or `ecvol bad-block "
@@ -286,7 +297,8 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
     }
     co_await release_extents(std::move(mapped_extents));
     if ((co_await journal_zeros(entry->blocks, entry, kNoDeadline)).ok())
-      co_return co_await services_.store_trim(id_, {});
+      co_return (co_await services_.store_trim(id_, {})).is_stored;
+    set_trim_blocked(true);
   }
   co_return false;
 }
