@@ -1,12 +1,13 @@
-# Random runs whose violations are open
+# Rare violations in the random runs of version 5.0.0
 
-None showed a wrong answer or a loss within p, but seeds 95011015 and 95011918 ended before their last verification. The causes come from the traces and the code, and no directed test confirms them.
-`ecvol-simulate --seeds SEED --trace` repeats a run only on the commit that shows it.
+None showed a wrong answer or a loss within p. `ecvol-simulate --seeds SEED --trace` repeats a run only on the commit that shows it.
 
-| Run | Violation | Likely cause |
-|---|---|---|
-| Seed 91012151 on f9d537d8 | P4: a reply takes 0.58 s of the 0.5 s that the simulator allows | 10+2, during transient media errors beyond p, with no redundancy left. The errors end just before the write would fail, and it succeeds 75 ms later. It is probably [the late end of an outage](late-end-of-an-outage-delays-a-reply.md). |
-| Seed 95016474 on e5dc5c63 | P4: a reply takes 0.55 s | It comes during [media errors beyond p](late-replies-during-long-media-errors.md), while a failing member is copied. |
-| Seed 95011918 on e5dc5c63 | The overwrite of a bad block fails | 4+2, after losses beyond p. The lane was probably at its limit of held blocks (J15). One row left it 12 ms before the write expired, so the checker no longer saw that cause. |
-| Seed 95011015 on e5dc5c63 | The verification's read is aborted | Two standbys take over within 4 ms. The checker reads through the first, which the second deposes. It may be a fault of the checker alone. |
-| 1 of about 6,000, on a build before f9d537d8 | On 2+1, a controller stays `recovering` and never steps down. | Two standbys take over within 1 ms, and the only disk in both quorums loses its superblock writes. Each commits a checkpoint that the other lacks, so the earlier term takes the disks for another copy of the set. |
+| Run | Violation | Cause | Fix and test |
+|---|---|---|---|
+| Seeds 91012151 on f9d537d8 and 95016474 on e5dc5c63 | P4: a reply takes 0.58 s and 0.55 s, of the 0.5 s that the simulator allows | Probably [the late end of an outage](late-end-of-an-outage-delays-a-reply.md) and [media errors beyond p](late-replies-during-long-media-errors.md) | Those of the two bugs. No directed test repeats these runs. |
+| Seed 95011918 on e5dc5c63 | The overwrite of a bad block fails | The write had waited for a damaged row, which returned 12 ms before its expiry. Its next read of that row still counted as blocked, and failed at once. | A request that is no longer blocked gets its whole timeout. |
+| Seed 95011015 on e5dc5c63 | The verification's read is aborted | A standby decided to take over just before another one did, reserved the disks 4 ms later, and deposed the serving controller. | It gives up if the reserved disks show a term that it has not observed. `RivalStandbyTest.LateReservation*` |
+| 2 of 2,000 races of two standbys on a 2+1 set, one of whose disks loses its writes | One controller never steps down | Each was preempted on one disk, and went on with k promises. The quorums shared only the faulty disk, so each committed a checkpoint that the other lacked. | A preempted takeover needs more than 2p promises, unless it displaces a running controller, which would preempt every attempt. `RivalStandbyTest.OneServes*` |
+| 1 of 1,500 | Requests fail while a set without checksums recovers | A member was cut off just before the takeover, and so looked slow. The catalog's load waited for it for 10 × `absence_timeout`. | That wait ends with the member's first failed attempt. `TakeoverWaitTest.MemberThatFallsSilent*` |
+
+**Rejected for the 2+1 set.** Stepping down at a diverged disk with a higher term would let a copy of the set depose the controller (M11), and would come after both had served.

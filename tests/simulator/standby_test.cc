@@ -160,6 +160,71 @@ TEST_P(StandbyTest, ReportsNoOtherControllerBetweenItsFailedAttempts) {
   set_.wait_until(is_serving);
 }
 
+using Nodes = std::array<Node*, 2>;
+
+// Expects that one of two standbys comes to serve, and that the other one sees that.
+void expect_one_serving_rival(TestSet& set, const Nodes& nodes) {
+  set.run_for(1500ms);
+  uint64_t serving_count = 0;
+  for (const Node* const node : nodes) {
+    const SetStatus status = node->controller->get_status();
+    EXPECT_TRUE(is_serving(status) || status.reason.ends_with("holds the lease")) << describe_status(status);
+    serving_count += is_serving(status) ? 1 : 0;
+  }
+  EXPECT_EQ(serving_count, 1);
+}
+
+TEST(RivalStandbyTest, LateReservationDeposesNoControllerThatHasJustBegunToServe) {
+  TestSet set(4, 2);
+  const auto set_links = [&](const Node& node, LinkState state) {
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.set_link_state(node.host, state);
+  };
+  set.crash_controller();
+  const Nodes nodes = {&set.get_cluster().start_controller(), &set.get_cluster().start_controller()};
+  set.run_for(70ms);
+  set.get_cluster().set_controller_paused(*nodes[0], true);
+  // The second one decides first, but most of its reservations arrive after the first one's takeover.
+  const auto is_reserved = [&](const SimulatedDisk& disk) { return disk.is_reserved_by(nodes[1]->host); };
+  while (std::ranges::none_of(set.get_cluster().get_disks(), is_reserved)) set.run_for(1us);
+  set_links(*nodes[1], LinkState::kCutOff);
+  set.get_cluster().set_controller_paused(*nodes[0], false);
+  set.select_node(*nodes[0]);
+  set.wait_until(is_serving);
+  set.run_for(10ms);
+  set_links(*nodes[1], LinkState::kOpen);
+  expect_one_serving_rival(set, nodes);
+  EXPECT_GT(set.get_status().counters.at("disconnects"), 0);
+  EXPECT_EQ(set.get_status().counters.at("depositions"), 0);
+}
+
+// Both standbys store their promises on the disks 1 and 2, and are preempted on disk 0.
+TEST(RivalStandbyTest, OneServesAlthoughTheDiskInBothQuorumsLosesItsWrites) {
+  TestSet set(2, 1);
+  Cluster& cluster = set.get_cluster();
+  set.crash_controller();
+  set.get_disk(1).set_write_fault_function(
+      [](const OperationInfo&, uint64_t) { return WriteFault{.kind = WriteFault::Kind::kLost}; });
+  set.get_disk(0).set_delay_function([](const OperationInfo& operation) { return operation.is_write() ? 20ms : 0ms; });
+  const Nodes nodes = {&cluster.start_controller(), &cluster.start_controller()};
+  // The second one has last read the disks before the first one's takeover.
+  set.run_for(70ms);
+  cluster.set_controller_paused(*nodes[1], true);
+  for (Node* const node : nodes) {
+    cluster.set_controller_paused(*node, false);
+    while (!set.get_disk(2).is_reserved_by(node->host)) set.run_for(1ms);
+    set.run_for(3ms);
+    cluster.set_controller_paused(*node, true);
+  }
+  set.get_disk(0).set_delay_function(nullptr);
+  for (Node* const node : nodes) {
+    cluster.set_controller_paused(*node, false);
+    set.run_for(30ms);
+    cluster.set_controller_paused(*node, true);
+  }
+  for (Node* const node : nodes) cluster.set_controller_paused(*node, false);
+  expect_one_serving_rival(set, nodes);
+}
+
 TEST(SlowWriteStandbyTest, NeverPreemptsTheController) {
   expect_known_bug("the standby has ended sessions", [] {
     TestSet set(4, 2);

@@ -22,7 +22,13 @@ constexpr uint32_t kLostHeaderIdGap = 1 << 24;
 Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await load_rows(/*reads_every_block=*/false, deadline));
   if (doubt_.index) ECVOL_CO_RETURN_IF_ERROR(co_await load_rows(/*reads_every_block=*/true, deadline));
-  while (doubt_.has_unreachable_member && get_time() < deadline) {
+  // A member that looked slow to the takeover may be dead, and must not keep the set from serving (P7).
+  const TimePoint absence_deadline = get_time() + 2 * context_.options.absence_timeout;
+  const auto may_member_connect = [&] {
+    return get_time() < absence_deadline ||
+           !array_.sessions.get_connected_members().contains_all(array_.sessions.first_attempt_members);
+  };
+  while (doubt_.has_unreachable_member && get_time() < deadline && may_member_connect()) {
     co_await context_.scope.sleep_for(context_.timeouts.redundant_read_timeout);
     ECVOL_CO_RETURN_IF_ERROR(co_await load_rows(/*reads_every_block=*/true, deadline));
   }

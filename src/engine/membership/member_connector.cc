@@ -75,6 +75,11 @@ MemberConnector::MemberConnector(MemberTable& table, std::vector<std::string> ad
       eviction_end_times_(table.slots.size()) {}
 
 void MemberConnector::start() {
+  BitMask members;
+  for (const uint32_t member : table_.layout.get_all_members()) {
+    if (table_.get_member(member).can_connect()) members.insert(member);
+  }
+  sessions_.first_attempt_members = members;
   for (uint32_t slot = 0; slot < table_.slots.size(); ++slot) context_.scope.get_tasks().spawn(keep_connected(slot));
 }
 
@@ -103,6 +108,7 @@ Task<> MemberConnector::keep_connected(uint32_t slot) {
     if (!search || is_void(*search)) search = std::make_shared<Search>(Search{slot, member.get_epoch()});
     const TimePoint start_time = get_time();
     const Status status = co_await connect_slot(search);
+    sessions_.first_attempt_members = sessions_.first_attempt_members.load() - BitMask::make_single(slot);
     if (is_void(*search)) continue;
     if (!status.ok()) {
       // One reservation conflict shows another controller's takeover, and no defect of the disk.

@@ -179,7 +179,7 @@ Task<Result<std::vector<uint8_t>>> ReservedDisks::load_state_log(const Superbloc
   co_return error;
 }
 
-Task<Status> ReservedDisks::write_promises(const Assembly& assembly, uint64_t term) {
+Task<Status> ReservedDisks::write_promises(const Assembly& assembly, uint64_t term, bool may_have_rival) {
   state_->term = term;
   state_->changed.notify_all();
   const auto has_promise = [&](size_t index) { return state_->disks[index].promised_term == term; };
@@ -188,7 +188,16 @@ Task<Status> ReservedDisks::write_promises(const Assembly& assembly, uint64_t te
     return std::ranges::all_of(assembly.disk_by_member | std::views::values, has_answered) &&
            (!assembly.outgoing_index || has_answered(*assembly.outgoing_index));
   });
-  co_return assembly.count_votes(has_promise) >= assembly.newest->layout.data_count ? Status{} : get_first_error();
+  const Layout& layout = assembly.newest->layout;
+  const uint32_t vote_count = assembly.count_votes(has_promise);
+  if (vote_count < layout.data_count) co_return get_first_error();
+  // The preemptor's quorum could otherwise overlap this one only in disks that lose their writes (P6).
+  if (may_have_rival && vote_count <= 2 * layout.parity_count) {
+    for (const Disk& disk : state_->disks) {
+      if (absl::IsPermissionDenied(disk.error)) co_return disk.error;
+    }
+  }
+  co_return Status{};
 }
 
 }  // namespace ecvol

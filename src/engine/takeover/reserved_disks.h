@@ -41,8 +41,9 @@ class ReservedDisks {
   // Returns the newest checkpoint whose state log is readable, unless a newer one may be committed. Fails with
   // kFailedPrecondition if it can proceed only with a loss, unless `consent` covers that loss.
   Task<Result<LoadedCheckpoint>> load_checkpoint(LossConsent& consent);
-  // Fails unless k members of `assembly` have the promise (M5).
-  Task<Status> write_promises(const Assembly& assembly, uint64_t term);
+  // Fails unless k members of `assembly` have the promise (M5). With `may_have_rival`, a preempted takeover needs more
+  // than 2p.
+  Task<Status> write_promises(const Assembly& assembly, uint64_t term, bool may_have_rival);
   void stop_heartbeats();
 
  private:

@@ -577,6 +577,8 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
     blocking_error_ = loaded.status();
   }
   if (!loaded.ok()) co_return loaded.status();
+  if (const uint64_t term = loaded->superblock.checkpoint.id.term; term > scanned_id.term)
+    co_return make_error(ErrorCode::kPermissionDenied, "another controller has just begun term {}", term);
   const KnownSet& known_set = standby_options_.known_set;
   if (!known_set.is_ancestor_of(loaded->superblock.checkpoint) &&
       !(loaded->has_discarded_successor && known_set.may_be_successor_of(loaded->superblock)))
@@ -604,7 +606,9 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   for (const auto& [member, index] : loaded->assembly.disk_by_member)
     result.errors_by_member[member] = disks[index].errors;
   record_locations(checkpoint, loaded->assembly, disks, has_moved, result.term);
-  ECVOL_CO_RETURN_IF_ERROR(co_await result.reservations->write_promises(loaded->assembly, result.term));
+  // A running controller that cannot serve takes back the disks that it reaches, and must not prevent every attempt.
+  ECVOL_CO_RETURN_IF_ERROR(co_await result.reservations->write_promises(
+      loaded->assembly, result.term, /*may_have_rival=*/!activity.is_controller_running));
   const auto promised_disk = std::ranges::find(disks, result.term, &ReservedDisks::Disk::promised_term);
   // The writes that this undoes may include keys of undo logs (N11).
   if (loaded->has_discarded_successor) checkpoint.journal_region.snapshot_epoch = result.term;
