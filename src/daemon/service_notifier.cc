@@ -16,9 +16,10 @@ void send_message(const std::string& message) {
 
 }  // namespace
 
-ServiceNotifier::ServiceNotifier(std::vector<Executor*> executors, Duration standby_delay)
+ServiceNotifier::ServiceNotifier(std::vector<Executor*> executors, Duration standby_delay, Duration drive_timeout)
     : executors_(std::move(executors)),
-      standby_ready_time_(std::chrono::steady_clock::now() + standby_delay),
+      standby_delay_(standby_delay),
+      drive_deadline_(std::chrono::steady_clock::now() + drive_timeout),
       has_watchdog_(sd_watchdog_enabled(/*unset_environment=*/0, nullptr) > 0) {}
 
 void ServiceNotifier::report_status(const SetStatus& status) {
@@ -32,9 +33,12 @@ void ServiceNotifier::report_status(const SetStatus& status) {
   if (text != status_text_) send_message("STATUS=" + text);
   status_text_ = std::move(text);
   if (is_ready_) return;
+  const TimePoint now = std::chrono::steady_clock::now();
+  standby_time_ = status.state == SetState::kStandby ? std::optional(standby_time_.value_or(now)) : std::nullopt;
+  const bool can_serve = is_serving(status) && status.state != SetState::kUnavailable;
   if (status.state == SetState::kRecovering) {
     send_message(kExtendTimeoutMessage);
-  } else if (is_serving(status) || std::chrono::steady_clock::now() >= standby_ready_time_) {
+  } else if (can_serve || (standby_time_ && now >= *standby_time_ + standby_delay_) || now >= drive_deadline_) {
     send_message("READY=1");
     is_ready_ = true;
   }

@@ -11,9 +11,10 @@ namespace ecvol {
 // Used by the main thread, which calls one of the report methods about ten times a second.
 class ServiceNotifier {
  public:
-  // The watchdog is fed only while all of `executors` run callbacks. A controller that is not recovering counts as
-  // ready after `standby_delay`, because a standby may never become active.
-  ServiceNotifier(std::vector<Executor*> executors, Duration standby_delay);
+  // The watchdog is fed only while all of `executors` run callbacks. A standby counts as ready after `standby_delay` in
+  // that state, because it may never become active. A set that lacks drives does so after `drive_timeout`, which is
+  // below the time for which systemd awaits a start.
+  ServiceNotifier(std::vector<Executor*> executors, Duration standby_delay, Duration drive_timeout = 60s);
 
   void report_status(const SetStatus& status);
   void report_stopping(const SetStatus& status);
@@ -22,7 +23,9 @@ class ServiceNotifier {
   void feed_watchdog();
 
   const std::vector<Executor*> executors_;
-  const TimePoint standby_ready_time_;
+  const Duration standby_delay_;
+  const TimePoint drive_deadline_;
+  std::optional<TimePoint> standby_time_;  // Since when the controller is a standby.
   bool has_watchdog_ = false;
   bool is_ready_ = false;
   std::string status_text_;

@@ -156,6 +156,7 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
   report_dropped_writes(context_, *catalog_, dropped_descriptors);
+  if (takeover.newest.checkpoint.can_serve) ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_late_members());
   if (context_.options.added_checksum_table) tasks.spawn(add_checksum_extents());
   is_serving_ = true;
   status_handler_();
@@ -279,6 +280,23 @@ Task<Status> ActiveSet::load_catalog(bool has_slow_members) {
       array_, lanes_.front(), [this]() -> bool { return catalog_->get_totals().is_damaged; }));
   set_recovery_problem("");
   co_return status;
+}
+
+// Members that have left together with the previous controller are probably drives of a server that is starting. A
+// takeover needs only k disks, of which some may be out of sync, and a client that is admitted would get errors (P7).
+Task<Status> ActiveSet::wait_for_late_members() {
+  const TimePoint deadline = get_time() + context_.options.spare_timeout;
+  const auto can_serve = [this] { return !sessions_.has_excess_loss(); };
+  if (can_serve()) co_return Status{};
+  // Members that are still connecting are no problem for which a standby should take over.
+  if (!co_await context_.scope.wait_until(sessions_.changed, can_serve,
+                                          std::min(deadline, get_time() + context_.options.absence_timeout))) {
+    set_recovery_problem(fmt::format("more than {} members are lost, and clients wait for them for up to {} s",
+                                     context_.layout.parity_count, to_seconds(context_.options.spare_timeout)));
+    co_await context_.scope.wait_until(sessions_.changed, can_serve, deadline);
+    set_recovery_problem("");
+  }
+  co_return context_.scope.is_stopped() ? context_.make_wait_error("late members") : Status{};
 }
 
 // As soon as it has the space, a set of format version 1 gets its table, and one before version 5 its replica extents.

@@ -68,6 +68,7 @@ class ActiveSet {
   Task<Status> start_lanes(std::vector<RecoveredJournal> journals);
   Task<Status> load_checksums();
   Task<Status> load_catalog(bool has_slow_members);
+  Task<Status> wait_for_late_members();
   Task<> add_checksum_extents();
   // Returns none if the scope stops. `consequence` describes their lack in an event.
   Task<std::vector<ExtentRun>> wait_for_system_extents(uint64_t extent_count, size_t max_run_count,

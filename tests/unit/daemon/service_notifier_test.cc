@@ -62,5 +62,17 @@ TEST_F(ServiceNotifierTest, ReadinessWaitsForRecoveryButNotForATakeover) {
   EXPECT_THAT(collect_report(starting_notifier, make_healthy_status()), Contains("READY=1"));
 }
 
+TEST_F(ServiceNotifierTest, ReadinessWaitsForLateDrivesUntilTheirTimeout) {
+  for (const bool is_active : {false, true}) {
+    const SetStatus status{.state = SetState::kUnavailable, .is_active = is_active};
+    ServiceNotifier notifier({}, /*standby_delay=*/0s, /*drive_timeout=*/1h);
+    EXPECT_THAT(collect_report(notifier, status), Not(Contains("READY=1")));
+    EXPECT_THAT(collect_report(notifier, make_healthy_status()), Contains("READY=1"));
+
+    ServiceNotifier expired_notifier({}, /*standby_delay=*/1h, /*drive_timeout=*/0s);
+    EXPECT_THAT(collect_report(expired_notifier, status), Contains("READY=1"));
+  }
+}
+
 }  // namespace
 }  // namespace ecvol
