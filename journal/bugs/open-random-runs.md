@@ -5,7 +5,7 @@ None showed a wrong answer or a loss within p. `ecvol-simulate --seeds SEED --tr
 | Run | Violation | Cause | Fix and test |
 |---|---|---|---|
 | Seeds 91012151 on f9d537d8 and 95016474 on e5dc5c63 | P4: a reply takes 0.58 s and 0.55 s, of the 0.5 s that the simulator allows | Probably [the late end of an outage](late-end-of-an-outage-delays-a-reply.md) and [media errors beyond p](late-replies-during-long-media-errors.md) | Those of the two bugs. No directed test repeats these runs. |
-| Seed 95011918 on e5dc5c63 | The overwrite of a bad block fails | The write had waited for a damaged row, which returned 12 ms before its expiry. Its next read of that row still counted as blocked, and failed at once. | A request that is no longer blocked gets its whole timeout. |
+| Seed 95011918 on e5dc5c63 | The overwrite of a bad block fails | The write had waited for space among the lane's held blocks, and a row left them 12 ms before its expiry. It first read its own row again, which counts as blocked. | It tries the admission before that read. No directed test repeats the run. |
 | Seed 95011015 on e5dc5c63 | The verification's read is aborted | A standby decided to take over just before another one did, reserved the disks 4 ms later, and deposed the serving controller. | It gives up if the reserved disks show a term that it has not observed. `RivalStandbyTest.LateReservation*` |
 | 2 of 2,000 races of two standbys on a 2+1 set, one of whose disks loses its writes | One controller never steps down | Each was preempted on one disk, and went on with k promises. The quorums shared only the faulty disk, so each committed a checkpoint that the other lacked. | A preempted takeover needs more than 2p promises, unless it displaces a running controller, which would preempt every attempt. `RivalStandbyTest.OneServes*` |
 | 1 of 1,500 | Requests fail while a set without checksums recovers | A member was cut off just before the takeover, and so looked slow. The catalog's load waited for it for 10 × `absence_timeout`. | That wait ends with the member's first failed attempt. `TakeoverWaitTest.MemberThatFallsSilent*` |

@@ -161,8 +161,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   Blockage get_blockage(TimePoint now) const {
     // A reader that does not wait for members holds rows or a takeover up, so slow disks also end it at its deadline.
     if (!options_.waits_for_members) return now >= options_.deadline ? Blockage::kPresent : Blockage::kNone;
-    if (has_blocked_row_) return Blockage::kPresent;
-    return options_.was_blocked || has_found_excess_failures_ ? Blockage::kPast : Blockage::kNone;
+    if (has_blocked_row_ || options_.is_blocked) return Blockage::kPresent;
+    return has_found_excess_failures_ ? Blockage::kPast : Blockage::kNone;
   }
 
   bool is_waiting_for_checksums() const {

@@ -13,7 +13,7 @@ struct RowReadOptions {
   bool waits_for_members = false;
   bool skips_lost_blocks = false;
   bool skips_damaged_rows = false;  // Does not wait for those.
-  bool was_blocked = false;  // The request has waited for a damaged row already.
+  bool is_blocked = false;  // The request waits for a damaged row already, so slow members do not delay its expiry.
   // If set, the read does not wait beyond `absence_timeout` for deferrable rows with more than p lost, failed or hung
   // blocks. It appends a task that finishes their disk reads on the same executor, so that their errors are recorded.
   std::vector<Task<>>* deferred_reads = nullptr;

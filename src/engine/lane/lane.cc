@@ -219,8 +219,8 @@ bool Lane::needs_destage_check(const DirtyAccount& account) const {
 }
 
 Task<Status> Lane::check_destage(std::span<const BlockWrite> writes, TimePoint deadline) {
-  for (bool was_blocked = false;; was_blocked = true) {
-    const Result<std::vector<uint64_t>> addresses = co_await find_undestageable_writes(writes, deadline, was_blocked);
+  for (bool is_blocked = false;; is_blocked = true) {
+    const Result<std::vector<uint64_t>> addresses = co_await find_undestageable_writes(writes, deadline, is_blocked);
     if (!addresses.ok()) co_return addresses.status();
     if (addresses->empty() || try_admit_undestageable_writes(*addresses)) co_return Status{};
     const TimePoint now = get_time();
@@ -231,11 +231,13 @@ Task<Status> Lane::check_destage(std::span<const BlockWrite> writes, TimePoint d
       co_return context_.make_wait_error(
           "a damaged row, whose disks have to return unless `ecvol bad-block discard` gives up its bad blocks");
     }
+    // The next read counts as blocked, so the write must not need it once the lane has space.
+    if (try_admit_undestageable_writes(*addresses)) co_return Status{};
   }
 }
 
 Task<Result<std::vector<uint64_t>>> Lane::find_undestageable_writes(std::span<const BlockWrite> writes,
-                                                                    TimePoint deadline, bool was_blocked) {
+                                                                    TimePoint deadline, bool is_blocked) {
   const Layout& layout = context_.layout;
   std::map<uint64_t, BitMask> added_positions;  // By row.
   for (const BlockWrite& write : writes) {
@@ -262,7 +264,7 @@ Task<Result<std::vector<uint64_t>>> Lane::find_undestageable_writes(std::span<co
   if (rows.empty()) co_return addresses;
   rows = co_await read_rows(
       array_, channels_, std::move(rows),
-      {.deadline = deadline, .waits_for_members = true, .skips_damaged_rows = true, .was_blocked = was_blocked});
+      {.deadline = deadline, .waits_for_members = true, .skips_damaged_rows = true, .is_blocked = is_blocked});
   for (const RowRead& read : rows) {
     if (read.is_successful) continue;
     if (!read.is_damaged) co_return context_.make_wait_error("enough members to compute the parity of a row");

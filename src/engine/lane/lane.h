@@ -102,7 +102,7 @@ class Lane {
   Channels& choose_foreground_channels(size_t cost);
   // The addresses among `writes` that would add undestageable blocks. Fails like a read in an outage.
   Task<Result<std::vector<uint64_t>>> find_undestageable_writes(std::span<const BlockWrite> writes, TimePoint deadline,
-                                                                bool was_blocked);
+                                                                bool is_blocked);
   bool try_admit_undestageable_writes(std::span<const uint64_t> addresses);
   Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
 
