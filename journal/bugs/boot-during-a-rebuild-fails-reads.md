@@ -11,6 +11,7 @@
 **Rejected.** Counting only members that are in sync toward a takeover: the operator's commands need a controller, and the rebuilt rows would stay unreadable after a real loss.
 Waiting at every takeover: a restart in a known outage would deny the readable blocks for a minute.
 
-**Cost.** If more than p members fail together with the controller, their remaining blocks are readable only after that time. A controller that is restarted during the wait takes the outage as known.
+**Cost.** If more than p members fail together with the controller, their remaining blocks are readable only after that time. Disks that stop a lease before their controller make a known outage, after which it does not wait.
+An independent tester (a model) found that a restart during the wait ended it, so the checkpoints now record the wait.
 
 **Tests.** `BootTest.*` and `ServiceNotifierTest.ReadinessWaitsForLateDrives*`. The order of the units is checked only by `systemd-analyze verify`, by hand.

@@ -12,6 +12,7 @@ does not serve and another is able to. The request then moves to the successor, 
 
 **Rejected.** Closing the agent's connections in an outage would break P4 in a real one. The controller cannot ask its standbys, because what cuts it off from the disks usually cuts it off from them.
 
-**Cost.** An `EIO` takes one more connection to each controller, and up to 1 s longer in an outage in which a standby's host is silent.
+**Cost.** An `EIO` takes one more connection to each controller, and the first one of an outage takes 1 s longer if a standby's host is silent. At first every batch did,
+so an independent tester (a model) saw errors after up to 11.4 s. That verdict is now kept for 2 s, and renewed in the background.
 
 **Tests.** `test_slow_takeover_from_a_cut_off_controller_fails_no_request` failed before the fix, and the two tests after it cover the other outcomes.

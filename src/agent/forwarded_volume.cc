@@ -15,6 +15,8 @@ constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kMinReconnectDelay = 5ms;
 constexpr Duration kMaxReconnectDelay = 500ms;
 constexpr Duration kReadinessPollInterval = 250ms;
+// It exceeds a poll, which a silent standby prolongs. Each batch of errors would otherwise wait for one (P4).
+constexpr Duration kSetOutageLifetime = 2s;
 // A search ends after this time, so that the next one uses the current configuration.
 constexpr Duration kMaxSearchDuration = 10s;
 // The rest of the protocol's limit is left for the answers to probes.
@@ -118,20 +120,23 @@ void ForwardedVolume::finish_request(Request& request, Status status) {
 
 void ForwardedVolume::hold_error(Request& request, Status error) {
   if (controllers_.get_configuration().controllers.size() == 1) return finish_request(request, std::move(error));
+  if (!std::exchange(is_resolving_errors_, true)) resolve_held_errors();
+  if (get_time() < set_outage_end_time_) return finish_request(request, std::move(error));
   request.result_ = std::move(error);
   held_.push_back(&request);
   // close_connection() may be waiting for this answer.
   changed_.notify_all();
-  if (!std::exchange(is_resolving_errors_, true)) resolve_held_errors();
 }
 
 // The held requests stall the volume, so maintain_connection() moves them to the successor once it serves.
 DetachedTask ForwardedVolume::resolve_held_errors() {
   const std::shared_ptr<ForwardedVolume> self = shared_from_this();
   co_await yield_execution();
-  for (bool is_error_outdated = false; !held_.empty();) {
+  bool is_error_outdated = false;
+  do {
     const TimePoint connect_time = connect_time_;
     const ErrorScope scope = co_await controllers_.find_error_scope(volume_, connection_.address);
+    set_outage_end_time_ = scope == ErrorScope::kSet ? get_time() + kSetOutageLifetime : TimePoint::min();
     if (scope == ErrorScope::kController) {
       if (!std::exchange(is_error_outdated, true))
         spdlog::info("{}: holding the errors of {}, because another controller is able to serve", volume_,
@@ -153,7 +158,8 @@ DetachedTask ForwardedVolume::resolve_held_errors() {
       }
     }
     send_requests();
-  }
+    if (scope == ErrorScope::kSet) co_await sleep_for(kReadinessPollInterval);
+  } while (!held_.empty());
   is_resolving_errors_ = false;
 }
 

@@ -102,6 +102,8 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   // Of `sent_`: those that the controller has answered with EIO (F4).
   std::deque<Request*> held_;
   bool is_resolving_errors_ = false;
+  // Until then errors pass at once, because the last poll has found an outage of the set.
+  TimePoint set_outage_end_time_ = TimePoint::min();
 
   ControllerConnection connection_;
   // A local handshake, and a write to a read-only export, need a connection whose search began after them.

@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -98,6 +99,21 @@ def test_outage_of_the_set_fails_requests_through_the_agent(start_cluster, start
         cluster.run_verb("kill", server)
     with pytest.raises(NbdError, match="EIO"):
         client.write_value(1)
+
+
+def test_silent_standby_delays_only_the_first_error_of_an_outage(start_cluster, start_agent, start_client):
+    cluster = start_spread_set(start_cluster)
+    cluster.create_volume("db", "8MiB")
+    client = start_client(start_agent(cluster).get_uri("db"))
+    cluster.run_verb("pause", "server1")
+    for server in ("server2", "server3", "server4"):
+        cluster.run_verb("kill", server)
+    start_time = time.monotonic()
+    for _ in range(60):
+        with pytest.raises(NbdError, match="EIO"):
+            client.write_value(1)
+    # A poll for each error would take 60 s.
+    assert time.monotonic() - start_time < 55
 
 
 def test_status_counts_the_servers_that_may_fail(start_cluster):

@@ -83,6 +83,10 @@ TEST(BootTest, RemainingBlocksAreServedIfTheDrivesStayAway) {
   set.reboot_server({4, 5});
   set.run_for(1s);
   EXPECT_FALSE(set.try_open_volume());
+  set.crash_controller();
+  set.start_controller();
+  set.run_for(1s);
+  EXPECT_FALSE(set.try_open_volume());
   set.run_for(2s);
   EXPECT_EQ(set.read_blocks(set.volume, 0), Status());
   // The outage is known now, so the next controller does not wait.

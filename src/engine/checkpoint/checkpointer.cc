@@ -105,6 +105,7 @@ Task<> Checkpointer::build_version() {
   }
   version.build_time = get_time();
   version.checkpoint.feature_flags |= added_feature_flags_;
+  version.checkpoint.awaits_late_members = sessions_.awaits_late_members;
   version.checkpoint.id = {context_.term, sequence};
   version.checkpoint.lease_nanoseconds = context_.options.lease_duration.count();
   newest_ = std::make_shared<const Version>(std::move(version));

@@ -131,6 +131,8 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
         .is_started = true, .completed_count = scrub.completed_count, .start_unix_seconds = scrub.start_unix_seconds};
   }
   takeover.reservations->stop_heartbeats();
+  sessions_.awaits_late_members =
+      takeover.newest.checkpoint.can_serve || takeover.newest.checkpoint.awaits_late_members;
   membership_.start();
   Result<std::vector<RecoveredJournal>> journals = co_await read_journals(takeover.slow_members);
   if (!journals.ok()) co_return journals.status();
@@ -156,7 +158,8 @@ Task<Status> ActiveSet::recover(TakeoverResult takeover) {
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await load_catalog(!takeover.slow_members.is_empty()));
   report_dropped_writes(context_, *catalog_, dropped_descriptors);
-  if (takeover.newest.checkpoint.can_serve) ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_late_members());
+  if (sessions_.awaits_late_members) ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_late_members());
+  sessions_.awaits_late_members = false;
   if (context_.options.added_checksum_table) tasks.spawn(add_checksum_extents());
   is_serving_ = true;
   status_handler_();

@@ -205,6 +205,8 @@ struct Checkpoint {
   uint32_t feature_flags = 0;  // Stored in the slot's header. No flag is ever cleared.
   uint32_t controller_rank = 0;
   bool hears_no_client = false;  // A standby that clients wait for may take over (M16).
+  // No client has been admitted since a controller that could serve, so a successor waits for late members too.
+  bool awaits_late_members = false;
 
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.id);
@@ -228,6 +230,7 @@ struct Checkpoint {
     archive.visit_required(19, self.pending_switches);
     archive.visit_required(20, self.previous_disks);
     archive.visit_ignorable(21, self.controller_rank, self.hears_no_client);
+    archive.visit_ignorable(22, self.awaits_late_members);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();

@@ -176,6 +176,8 @@ class Sessions {
   std::atomic<BitMask> local_slots;
   // Members whose first attempt of this term has not failed, and whose first session has not ended.
   std::atomic<BitMask> first_attempt_members;
+  // Each checkpoint records it.
+  std::atomic<bool> awaits_late_members = false;
   // Mirrors whose first attempt to connect has not ended.
   std::atomic<BitMask> connecting_mirrors;
   // Gets its heartbeats from Channels::run().
