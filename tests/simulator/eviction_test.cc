@@ -99,5 +99,25 @@ TEST_F(EvictionTest, FarSlowerDiskIsEvicted) {
   EXPECT_EQ(set_.get_status().members[2].disconnect_count, set_.get_status().counters.at("disconnects"));
 }
 
+// After an outage the member is not recorded as absent, so it holds the tails until its attempt to connect has ended.
+TEST(LateReconnectionTest, LagFromBeforeTheSessionEvictsNoMember) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    ClusterOptions options = make_cluster_options(4, 2, seed);
+    options.engine.max_journal_bytes = 2 * options.format.max_request_size;
+    TestSet set(options);
+    set.create_full_volume();
+    set.start_load(/*client_count=*/8);
+    set.run_for(20ms);
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.reset_connections();
+    set.run_for(500us);
+    set.get_disk(4).set_link_state(set.get_node().host, LinkState::kCutOff);
+    set.run_for(90ms);
+    set.get_disk(4).set_link_state(set.get_node().host, LinkState::kOpen);
+    set.run_for(50ms);
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    EXPECT_EQ(set.get_status().counters.at("evictions"), 0) << "seed=" << seed;
+  }
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -85,8 +85,8 @@ class Sessions {
   }
   // The deadline of a request that starts `now`, after `queue_duration` in the server.
   TimePoint get_request_deadline(TimePoint now, Duration queue_duration) const;
-  // Applies is_request_expired() to a request whose I/O timeout ends at `deadline`. The caller reports what it waits for
-  // in `blockage`, and this adds the outages of the whole set.
+  // Applies is_request_expired() to a request whose I/O timeout ends at `deadline`. The caller reports what it waits
+  // for in `blockage`, and this adds the outages of the whole set.
   bool try_expire_request(TimePoint deadline, TimePoint now, Blockage blockage) {
     if (now < get_expiry_time(deadline) ||
         !is_request_expired(get_expiry_inputs(deadline, now, blockage), context_.options.io_timeout)) {
