@@ -50,10 +50,10 @@ struct VolumeServices {
   std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
   // Commits the volume's trim in progress (V8). Fails if the scope stops or the volume table is full.
   std::function<Task<TrimStoreResult>(uint32_t volume_id, StoredTrim trim)> store_trim;
-  std::atomic<size_t> blocked_trim_count = 0;  // Stored trims that wait for damage beyond p.
   // As UndoLogServices::allocate_extent.
   std::function<Task<Result<uint32_t>>(uint32_t log_id, bool may_expire)> allocate_log_extent;
   std::atomic<uint64_t> snapshot_index_bytes = 0;
+  std::atomic<size_t> blocked_trim_count = 0;  // Stored trims that wait for damage beyond p.
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
   std::atomic<bool> is_map_complete = true;
   std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
