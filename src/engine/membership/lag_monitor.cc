@@ -71,6 +71,8 @@ bool LagMonitor::is_stalled(uint32_t slot, TimePoint now) const {
 }
 
 bool LagMonitor::is_stalled_since(uint32_t slot, const Sample& sample, TimePoint now) const {
+  // The writes of a member that has just returned have waited for its session, and not for its disk.
+  if (slot < context_.layout.get_member_count() && !sample.connected_members.contains(slot)) return false;
   const Duration lag = get_lag(slot, now);
   const Duration wait = get_disk_wait(slot, sample);
   if (wait <= (now - sample.time) / 4) return false;
