@@ -48,6 +48,7 @@ class Controllers {
   Task<Result<std::vector<std::string>>> list_exports(SearchOptions search);
   // Sets the request's host.
   Task<Result<std::vector<nbd::AttachmentEntry>>> run_operation(SearchOptions search, nbd::AttachmentRequest request);
+  bool has_standbys(const std::string& volume) { return find_controllers(volume).size() > 1; }
   // Asks every controller once. It takes at most a second, and cannot fail.
   Task<ErrorScope> find_error_scope(std::string volume, std::string failed_address);
 

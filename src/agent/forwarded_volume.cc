@@ -119,7 +119,7 @@ void ForwardedVolume::finish_request(Request& request, Status status) {
 }
 
 void ForwardedVolume::hold_error(Request& request, Status error) {
-  if (controllers_.get_configuration().controllers.size() == 1) return finish_request(request, std::move(error));
+  if (!controllers_.has_standbys(volume_)) return finish_request(request, std::move(error));
   if (!std::exchange(is_resolving_errors_, true)) resolve_held_errors();
   if (get_time() < set_outage_end_time_) return finish_request(request, std::move(error));
   request.result_ = std::move(error);
