@@ -19,7 +19,7 @@ No test had seen this, because the simulated disk completed every request at `cl
 |---|---|
 | Hand the caller's buffers over to the driver at `close()` | Every caller would need buffers that it can give away. Many point into a tenant's payload or into a shared cache block. |
 | Replace the pages under the caller's buffer at `close()`, with `MADV_DONTNEED` or `mremap` | No copy, but it is right only if the kernel has already pinned the pages, and a write's buffer is shared with other threads. Not built. |
-| **Copy through buffers that belong to the driver** | Chosen. A late write carries exactly what was submitted. Streamed reads, which are most of a rebuild's bytes, use the driver's buffer directly. |
+| **Copy through buffers that belong to the driver** | Chosen. A late write carries exactly what was submitted. Streamed reads, which are most of a rebuild's bytes, use the driver's buffer directly. Reference-counted blocks [are now lent](destage-cpu.md) instead. |
 
 ## The blocking calls
 

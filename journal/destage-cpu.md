@@ -1,0 +1,80 @@
+# The destage's CPU time for each write
+
+## Problem
+
+At the real size the destage took 7.2 of the controller's 10 background cores when healthy, and 9.1 at the start of a rebuild. On slower hosts it fell behind, and the pacer gave up the rebuild.
+
+## Method
+
+```
+ecvol-bench real-size --local-drives --distributions uniform --store-size 768MiB --skip-read-back --phases healthy:8s,rebuilding:8s
+```
+
+Each figure is from one timer profile of 3 s: the samples of the destage and rebuild threads, over the rows that were destaged. The machines have no performance counters, so a cache miss
+shows only as a slow load. The hosts withheld up to 0.9 CPUs, and **no run was repeated**. The checksum cache was nearly empty, as it is in the first minutes of a controller.
+
+## Where the time goes
+
+µs for each write of the healthy set:
+
+| Part | Count for one write | Zen 3: 84a2f427 | Without copies | Emerald Rapids: without copies | With all changes | Limit |
+|---|---|---|---|---|---|---|
+| The bed's block layer | 3 reads, 3 writes, 1 table read; 0.15 for the merge and the intents | 15.8 | 15.8 | 14.7 | 14.5 | 13.5 with a full cache |
+| Copies | 7.6 in the driver, now none; 2 of the old parity, which take its cache misses | 8.2 | 1.0 | 1.0 | 0.9 | 0.2 |
+| Hashes, CRCs and parity | 5 cold blocks, 3 hashes, 1.6 CRCs | 3.7 | 4.1 | 4.4 | 3.6 | 2.9 |
+| Sleeping, submitting, flushes | | 2.8 | 3.2 | 1.9 | 2.0 | 0.7 in a busy thread |
+| Checksum table | About 8 dependent cache misses | 2.7 | 2.7 | 1.9 | 1.6 | |
+| Filling its cache | 0.4 blocks, in the first minutes | | 0.1 | 1.8 | 0.3 | |
+| Reader, overlay, home writers, driver, allocation | | 14.6 | 13.0 | 11.7 | 9.9 | |
+| **Total** | | **47.8** | **39.9** | **37.4** | **32.8** | About 19 |
+
+The limit of the arithmetic is a microbenchmark of cold blocks, each of which takes 0.55 µs to load. The Zen 3 host faulted memory in so slowly that its cache hardly filled.
+
+## Each change
+
+| Change | Gain |
+|---|---|
+| The driver transfers `Block`s directly, and keeps references to them if the drive hangs | 7.9 µs when healthy, and 10 µs beside the windows in a rebuild. Its first 8 s went from 0.14 GB/s at a write p99 of 14 ms to 0.46 at 4.4. |
+| A region's changes are in eight maps, so filling one cached block scans one or two of them | 1.4 µs while the cache fills. With disks of 960 GB that scan had been 14% of the destage. |
+| The delta uses the widest vectors, and the tenant's block is prefetched | 0.6 µs in the microbenchmark, and 0.5 in the profile |
+| The block pool prefetches its next reference count | 0.4 µs, by the profile's functions |
+| Three stages of prefetches for the table, also before a publication | 0.3 µs, likewise |
+| A filter in each bucket of the overlay | 0.1 µs. In an overload, walking the buckets' lists had been 2 to 5%. |
+| A driver slot takes a buffer only if it needs one; the test for an empty mark set is inline | 0.3 µs, likewise |
+
+The last six ran only together, and save 4.6 µs. Without the bed's share, the destage went from 32 to 24 µs on Zen 3 with the first change, and from 22.7 to 18.3 on Emerald Rapids with the others. **It was not halved.**
+
+`sustained` on local drives of 2 GiB rose from 298,000 to 380,000 writes/s, and the stand-in reached 436,000; the target is 450,000. At the real size, Emerald Rapids took 300,000 writes/s and 100,000 reads/s for 14 s, at a write p99 of 2.4 to 3.3 ms.
+
+**The bed overstates the first gain.** A `Block` is in no registered buffer, so the kernel pins its page for each command, and the emulator charges nothing for that. [An earlier profile](hung-drives.md#the-cost) on loop devices
+puts it at 0.35 µs for each command, or 2.5 µs for each write (computed). Registering the pool was not built: with the checksum cache it has 16,000 chunks, and each of 18 rings would need them all.
+Direct I/O into private memory is unsafe across `fork()`, which the controller never calls.
+
+## The stand-in's packets
+
+Thousands a second under the healthy main load, from the sockets' counters:
+
+| Connections | With data | Only acknowledging | Least for this design |
+|---|---|---|---|
+| Tenants | 388 | 57 | 400 |
+| Journal and tenants' reads | 280 | 17 | 100 for the reads, and 8 for each record |
+| Destage | 126 | 38 | 54 for its 3.5 GB/s |
+
+**They did not fall.** The destage has 18% of them. Its threads take 6.0 µs for each write to send, 2.8 to receive and 2.4 to copy out of the receive buffer.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Batches of 256 rows for 96 | 32.6 µs for 32.8. On the stand-in, 151,000 packets/s for 165,000, and the same time in `sendmsg`. The wrong guess was that the 24 messages and 250 allocations of a batch cost 4 µs for each row. |
+| Huge pages for the whole heap | 39.1 µs for 39.9, and up to 2 GiB more memory |
+| One kernel for the delta and both parities | 1.7 µs for 1.9 in the microbenchmark, and only with GFNI. Not built. |
+| Table reads in the same loop iteration as the rows' reads, which saves a `nbd://` batch 12 messages | Not measured. `SurplusReadTest` then had four reads on the foreground connections, where it allows three. Not kept. |
+| Prefetching whole blocks, or between the steps of a row | No gain over 1 KiB of each |
+
+## What stands in the way
+
+- **Commands are 44% of the rest**, and an update in place needs six. The seventh, the table read, costs about 5 µs with its CRC and its reader. The default cache avoids 42% of them once it is full, and half of the memory would avoid 84%.
+  Checking the old block only at the merge would avoid them all, but a corrupt block would spoil both parities for up to seven minutes, against P6.
+- The 10 µs of bookkeeping are cache misses in about 40 functions, none above 1.4 µs. A batch passes 2 MB of blocks through the processor's cache between two uses of its own structures.
+- Rounds of 8 home writes for 32 would save a tenant's write about 15 µs, for about 2 µs of CPU time (computed). Not built.
