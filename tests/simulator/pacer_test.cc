@@ -331,7 +331,7 @@ class OverloadTest : public testing::TestWithParam<uint64_t> {
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadTest, testing::Values(1, 2));
 
 TEST_P(OverloadTest, RebuildWithoutRedundancyKeepsAShare) {
-  EXPECT_GT(measure_rate(/*has_redundancy=*/false, 0), 0.15);
+  EXPECT_GT(measure_rate(/*has_redundancy=*/false, 0), 0.185);
 }
 
 TEST_P(OverloadTest, FloorHolds) {
