@@ -305,6 +305,16 @@ Task<Result<std::vector<std::string>>> Controllers::list_exports(SearchOptions s
   co_return names;
 }
 
+Task<Result<std::vector<std::string>>> Controllers::list_bitmaps(SearchOptions search, std::string export_name) {
+  std::string query = nbd::encode_string(export_name) + nbd::encode_messages(nbd::Uint32(1)) +
+                      nbd::encode_string(nbd::kBitmapContextPrefix);
+  Result<std::vector<std::string>> names =
+      co_await exchange_option(std::move(search), nbd::kOptListMetaContext, std::move(query), nbd::kRepMetaContext);
+  if (!names.ok()) co_return names;
+  for (std::string& name : *names) name.erase(0, sizeof(nbd::Uint32) + nbd::kBitmapContextPrefix.size());
+  co_return names;
+}
+
 Task<Result<std::vector<nbd::AttachmentEntry>>> Controllers::run_operation(SearchOptions search,
                                                                            nbd::AttachmentRequest request) {
   request.host = configuration_.host;

@@ -46,6 +46,7 @@ class Controllers {
   Task<Result<ControllerConnection>> connect_to_export(SearchOptions search, NbdClientOptions options);
   Task<Result<nbd::NegotiatedExport>> query_export(SearchOptions search, std::string export_name);
   Task<Result<std::vector<std::string>>> list_exports(SearchOptions search);
+  Task<Result<std::vector<std::string>>> list_bitmaps(SearchOptions search, std::string export_name);
   // Sets the request's host.
   Task<Result<std::vector<nbd::AttachmentEntry>>> run_operation(SearchOptions search, nbd::AttachmentRequest request);
   bool has_standbys(const std::string& volume) { return find_controllers(volume).size() > 1; }

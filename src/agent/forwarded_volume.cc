@@ -233,6 +233,7 @@ Task<Result<ControllerConnection>> ForwardedVolume::search_controller(SearchOpti
   search.deadline = std::min(get_request_deadline(), get_time() + kMaxSearchDuration);
   return controllers_.connect_to_export(std::move(search), {.export_name = volume_ + "+" + attachment_id_,
                                                             .uses_block_status = true,
+                                                            .bitmap_name = bitmap_name_,
                                                             .confirm_probe = [this] { return confirm_clients(); }});
 }
 

@@ -54,8 +54,16 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   };
 
   // `volume` is NAME@IDENTITY[/SNAPSHOT@NONCE].
-  ForwardedVolume(Controllers& controllers, std::string volume, std::string attachment_id)
-      : controllers_(controllers), volume_(std::move(volume)), attachment_id_(std::move(attachment_id)) {}
+  ForwardedVolume(Controllers& controllers, std::string volume, std::string attachment_id, std::string bitmap_name = {})
+      : controllers_(controllers),
+        volume_(std::move(volume)),
+        attachment_id_(std::move(attachment_id)),
+        bitmap_name_(std::move(bitmap_name)) {}
+
+  // Another connection to the same snapshot, whose block status is that of a dirty bitmap.
+  std::shared_ptr<ForwardedVolume> open_bitmap(std::string bitmap_name) const {
+    return std::make_shared<ForwardedVolume>(controllers_, volume_, attachment_id_, std::move(bitmap_name));
+  }
 
   // Replaces the connection, which gives the volume's current size, and ends the requests of closed clients.
   Task<Result<nbd::NegotiatedExport>> renew_connection(TimePoint deadline);
@@ -92,6 +100,7 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   Controllers& controllers_;
   const std::string volume_;
   const std::string attachment_id_;
+  const std::string bitmap_name_;
   std::vector<LocalClient*> clients_;
 
   RequestList waiting_;                                    // In the order of arrival.

@@ -35,6 +35,7 @@ class LocalExport final : public NbdExport {
   }
   void handle_close(NbdCloseCause cause) override {
     volume_->remove_client(client_);
+    for (const auto& [name, bitmap] : bitmaps_) bitmap->remove_client(client_);
     if (attachment_ != nullptr) attachment_->use.record_close(cause == NbdCloseCause::kDisconnectCommand);
   }
 
@@ -52,34 +53,51 @@ class LocalExport final : public NbdExport {
   Task<Status> flush_writes() override { return forward_request(NbdCommand::kFlush, 0, 0); }
 
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override {
-    std::vector<nbd::BlockDescriptor> descriptors;
-    ECVOL_CO_RETURN_IF_ERROR(
-        co_await forward_request(NbdCommand::kBlockStatus, offset, length, {}, false, &descriptors));
-    std::vector<NbdExtent> extents;
-    extents.reserve(descriptors.size());
-    for (const nbd::BlockDescriptor& descriptor : descriptors)
-      extents.push_back(
-          {.length = descriptor.length, .is_allocated = descriptor.state != (nbd::kStateHole | nbd::kStateZero)});
-    co_return extents;
+    return forward_block_status<NbdExtent>(*volume_, offset, length, nbd::kStateHole | nbd::kStateZero);
+  }
+  Task<Result<std::vector<NbdBitmapExtent>>> read_bitmap(std::string name, uint64_t offset, uint64_t length) override {
+    std::shared_ptr<ForwardedVolume>& bitmap = bitmaps_[name];
+    if (bitmap == nullptr) {
+      bitmap = volume_->open_bitmap(name);
+      bitmap->add_client(client_);
+    }
+    return forward_block_status<NbdBitmapExtent>(*bitmap, offset, length, 0);
   }
 
  private:
   Task<Status> forward_request(NbdCommand command, uint64_t offset, uint32_t length, iovec buffer = {},
-                               bool force_unit_access = false,
-                               std::vector<nbd::BlockDescriptor>* descriptors = nullptr) {
+                               bool force_unit_access = false) {
     ForwardedVolume::Request request(*volume_, client_);
     request.command = command;
     request.offset = offset;
     request.length = length;
     request.force_unit_access = force_unit_access;
-    request.descriptors = descriptors;
     if (buffer.iov_len > 0) request.buffers = {&buffer, 1};
     co_return co_await request;
+  }
+
+  // An extent's flag is set unless its descriptor has `clear_state`.
+  template <typename Extent>
+  Task<Result<std::vector<Extent>>> forward_block_status(ForwardedVolume& volume, uint64_t offset, uint32_t length,
+                                                         uint32_t clear_state) {
+    std::vector<nbd::BlockDescriptor> descriptors;
+    ForwardedVolume::Request request(volume, client_);
+    request.command = NbdCommand::kBlockStatus;
+    request.offset = offset;
+    request.length = length;
+    request.descriptors = &descriptors;
+    ECVOL_CO_RETURN_IF_ERROR(co_await request);
+    std::vector<Extent> extents;
+    extents.reserve(descriptors.size());
+    for (const nbd::BlockDescriptor& descriptor : descriptors)
+      extents.push_back({descriptor.length, descriptor.state != clear_state});
+    co_return extents;
   }
 
   AttachmentTable& table_;
   Attachment* const attachment_;
   const std::shared_ptr<ForwardedVolume> volume_;
+  std::map<std::string, std::shared_ptr<ForwardedVolume>> bitmaps_;  // By name.
   const nbd::NegotiatedExport description_;
   LocalClient client_;
 };
@@ -117,6 +135,14 @@ Task<Result<std::shared_ptr<NbdExport>>> LocalExportProvider::open_export(NbdOpe
 
 Task<Result<std::vector<std::string>>> LocalExportProvider::list_exports(NbdClientInfo /*client*/) {
   return controllers_.list_exports({.deadline = get_time() + kOpenTimeout});
+}
+
+Task<Result<std::vector<std::string>>> LocalExportProvider::list_bitmaps(NbdOpenRequest request) {
+  const Result<ExportName> name = parse_export_name(request.name);
+  if (!name.ok() || name->snapshot_name.empty()) co_return std::vector<std::string>();
+  SearchOptions search{.volume = format_export_name({.name = name->name, .identity = name->identity}),
+                       .deadline = get_time() + kOpenTimeout};
+  co_return co_await controllers_.list_bitmaps(std::move(search), request.name);
 }
 
 // Some clients, such as libnbd's, do not print the message of a refusal.

@@ -16,6 +16,7 @@ class LocalExportProvider final : public NbdExportProvider {
 
   Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override;
   Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) override;
+  Task<Result<std::vector<std::string>>> list_bitmaps(NbdOpenRequest request) override;
   void report_refusal(const NbdClientInfo& client, const Status& reason) override;
 
  private:

@@ -60,16 +60,22 @@ Task<Result<nbd::NegotiatedExport>> request_export(nbd::ClientHandshake& handsha
   if (options.confirm_probe) handshake.queue_option(nbd::kOptProbes);
   if (options.uses_block_status) {
     handshake.queue_option(nbd::kOptStructuredReply);
+    const std::string context = options.bitmap_name.empty()
+                                    ? std::string(nbd::kAllocationContext)
+                                    : std::string(nbd::kBitmapContextPrefix) + options.bitmap_name;
     handshake.queue_option(nbd::kOptSetMetaContext, nbd::encode_string(options.export_name) +
                                                         nbd::encode_messages(nbd::Uint32(1)) +
-                                                        nbd::encode_string(nbd::kAllocationContext));
+                                                        nbd::encode_string(context));
   }
   handshake.queue_export_option(nbd::kOptGo, options.export_name);
   if (options.confirm_probe) ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptProbes)).status());
   if (options.uses_block_status) {
     ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptStructuredReply)).status());
-    ECVOL_CO_RETURN_IF_ERROR(
-        (co_await handshake.receive_replies(nbd::kOptSetMetaContext, nbd::kRepMetaContext)).status());
+    const Result<std::vector<std::string>> contexts =
+        co_await handshake.receive_replies(nbd::kOptSetMetaContext, nbd::kRepMetaContext);
+    ECVOL_CO_RETURN_IF_ERROR(contexts.status());
+    if (contexts->empty() && !options.bitmap_name.empty())
+      co_return make_error(ErrorCode::kNotFound, "it has no bitmap '{}'", options.bitmap_name);
   }
   co_return co_await handshake.receive_export(nbd::kOptGo);
 }

@@ -42,7 +42,7 @@ struct NbdRequest {
   // Instead of `offset`: sends one NBD request for each range, at most 65536. The buffers belong to the ranges in
   // order, and none spans two. The request completes when all are answered, with the first error.
   std::span<const ByteRange> ranges;
-  // For kBlockStatus, which needs NbdClientOptions::uses_block_status: gets the extents of base:allocation.
+  // For kBlockStatus, which needs NbdClientOptions::uses_block_status: gets the extents of its context.
   std::vector<nbd::BlockDescriptor>* descriptors = nullptr;
 };
 
@@ -54,6 +54,8 @@ struct NbdClientOptions {
   // Negotiates base:allocation. The server must then answer each request with one structured reply chunk or a simple
   // reply, as this project's does.
   bool uses_block_status = false;
+  // If set, the context is this dirty bitmap instead, and the handshake fails with kNotFound unless the export has it.
+  std::string bitmap_name{};
   // If set, the client negotiates probes (attachment_option.h). It answers one if this returns true, and otherwise
   // resets the connection. It must not use the client.
   std::function<bool()> confirm_probe;

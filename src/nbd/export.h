@@ -26,6 +26,11 @@ struct NbdExtent {
   bool is_allocated = false;  // An unallocated extent reads as zeros.
 };
 
+struct NbdBitmapExtent {
+  uint64_t length = 0;
+  bool is_dirty = false;
+};
+
 struct NbdExportProperties {
   bool is_read_only = false;
   // A flush on one connection covers the completed writes of all.
@@ -106,6 +111,11 @@ class NbdExport {
   virtual Task<Status> flush_writes() = 0;
   // Consecutive extents from `offset` that cover a prefix of the range, or all of it.
   virtual Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) = 0;
+  // The same for a result of NbdExportProvider::list_bitmaps(). An export with bitmaps has no RequestOrder.
+  virtual Task<Result<std::vector<NbdBitmapExtent>>> read_bitmap(std::string /*name*/, uint64_t /*offset*/,
+                                                                 uint64_t /*length*/) {
+    co_return absl::InvalidArgumentError("this export has no bitmaps");
+  }
 
   // Zero-copy reads. If the result has parts, the server awaits prepare_direct_read() instead of read_bytes(), and then
   // sends those parts.
@@ -137,6 +147,10 @@ class NbdExportProvider {
   // NBD_REP_ERR_UNSUP, and all others are NBD_REP_ERR_UNKNOWN.
   virtual Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) = 0;
   virtual Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) = 0;
+  // The names of an export's dirty bitmaps.
+  virtual Task<Result<std::vector<std::string>>> list_bitmaps(NbdOpenRequest /*request*/) {
+    co_return std::vector<std::string>();
+  }
   virtual Task<Result<std::vector<nbd::AttachmentEntry>>> run_attachment_request(NbdClientInfo /*client*/,
                                                                                  nbd::AttachmentRequest /*request*/) {
     co_return absl::UnimplementedError("this server has no attachments");

@@ -147,7 +147,8 @@ inline constexpr uint16_t kFlagCanMultiConn = 1 << 8;
 inline constexpr uint16_t kFlagSendFastZero = 1 << 11;
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
-inline constexpr uint32_t kAllocationContextId = 1;
+// A bitmap's name follows. QEMU's docs/interop/nbd.txt defines this context and kStateDirty.
+inline constexpr std::string_view kBitmapContextPrefix = "qemu:dirty-bitmap:";
 
 struct Greeting {
   Uint64 initial_magic = kInitialMagic;
@@ -203,6 +204,7 @@ inline constexpr uint16_t kReplyTypeError = (1 << 15) + 1;
 
 inline constexpr uint32_t kStateHole = 1 << 0;
 inline constexpr uint32_t kStateZero = 1 << 1;
+inline constexpr uint32_t kStateDirty = 1 << 0;
 
 inline constexpr uint32_t kErrorPermission = 1;
 inline constexpr uint32_t kErrorIo = 5;

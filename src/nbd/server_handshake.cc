@@ -2,6 +2,9 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <set>
+
 #include "nbd/protocol.h"
 
 namespace ecvol::nbd {
@@ -141,7 +144,7 @@ class Handshake {
         co_return add_final_reply(kRepAck);
       case kOptListMetaContext:
       case kOptSetMetaContext:
-        co_return handle_meta_context();
+        co_return co_await handle_meta_context();
       case kOptAttachment:
         co_return co_await handle_attachment_request();
       case kOptReadiness:
@@ -193,31 +196,44 @@ class Handshake {
     session_.client.is_encrypted = true;
     // Nothing that was negotiated in plain text may carry over.
     session_.uses_structured_replies = session_.answers_probes = false;
-    allocation_export_name_.reset();
+    session_.meta_contexts.clear();
     co_return Status();
   }
 
-  Status handle_meta_context() {
+  Task<Status> handle_meta_context() {
     const bool is_list = option_ == kOptListMetaContext;
-    if (!is_list) allocation_export_name_.reset();
+    if (!is_list) session_.meta_contexts.clear();
     FieldReader reader(data_);
     const std::string name = reader.read_string();
-    const uint32_t query_count = reader.read_field<Uint32>();
-    bool is_match = is_list && query_count == 0;
-    for (uint32_t index = 0; index < query_count && reader.is_valid(); ++index) {
-      const std::string query = reader.read_string();
-      is_match = is_match || query == kAllocationContext || (is_list && query == "base:");
+    std::set<std::string> queries;
+    for (uint32_t count = reader.read_field<Uint32>(); count > 0 && reader.is_valid(); --count)
+      queries.insert(reader.read_string());
+    if (!reader.is_complete()) co_return add_final_reply(kRepErrInvalid, "malformed metadata context query");
+    if (!is_list && !session_.uses_structured_replies)
+      co_return add_final_reply(kRepErrInvalid, "metadata contexts need structured replies");
+    if (is_list && queries.empty()) queries = {"base:", "qemu:"};
+
+    std::vector<std::string> contexts;
+    if (queries.contains(std::string(kAllocationContext)) || (is_list && queries.contains("base:")))
+      contexts.emplace_back(kAllocationContext);
+    if (std::ranges::any_of(queries, [](const std::string& query) { return query.starts_with("qemu:"); })) {
+      NbdOpenRequest request{.name = name, .client = session_.client, .is_query = true};
+      const Result<std::vector<std::string>> bitmaps =
+          co_await await_and_return(options_.provider->list_bitmaps(std::move(request)));
+      if (!bitmaps.ok()) co_return add_provider_error(report_refusal(bitmaps.status()));
+      const std::string prefix(kBitmapContextPrefix);
+      const bool selects_all = is_list && (queries.contains("qemu:") || queries.contains(prefix));
+      for (const std::string& bitmap : *bitmaps) {
+        if (selects_all || queries.contains(prefix + bitmap)) contexts.push_back(prefix + bitmap);
+      }
     }
-    if (!reader.is_complete()) return add_final_reply(kRepErrInvalid, "malformed metadata context query");
-    if (!is_list && !session_.uses_structured_replies) {
-      return add_final_reply(kRepErrInvalid, "metadata contexts need structured replies");
+    for (size_t index = 0; index < contexts.size(); ++index)
+      add_reply(kRepMetaContext, encode_messages(Uint32(is_list ? 0 : index + 1)) + contexts[index]);
+    if (!is_list) {
+      session_.meta_contexts = std::move(contexts);
+      context_export_name_ = name;
     }
-    if (is_match) {
-      add_reply(kRepMetaContext,
-                encode_messages(Uint32(is_list ? 0 : kAllocationContextId)).append(kAllocationContext));
-      if (!is_list) allocation_export_name_ = name;
-    }
-    return add_final_reply(kRepAck);
+    co_return add_final_reply(kRepAck);
   }
 
   Task<Status> handle_export_name() {
@@ -282,14 +298,14 @@ class Handshake {
   void select_export(const std::string& name, std::shared_ptr<NbdExport> handle) {
     session_.export_name = handle->get_canonical_name().value_or(name);
     session_.export_handle = std::move(handle);
-    session_.has_allocation_context = allocation_export_name_ == name;
+    if (context_export_name_ != name) session_.meta_contexts.clear();
   }
 
   Channel& channel_;
   const HandshakeOptions options_;
   Session session_;
   Uint32 client_flags_;
-  std::optional<std::string> allocation_export_name_;  // The export for which base:allocation was selected.
+  std::string context_export_name_;  // The export for which the session's contexts were selected.
   uint32_t option_ = 0;
   std::string data_;
   std::string output_;

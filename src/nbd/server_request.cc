@@ -5,7 +5,21 @@
 namespace ecvol::nbd {
 namespace {
 
-constexpr size_t kMaxDescriptorCount = 2048;
+struct StatusChunkHeader {
+  StructuredReplyHeader reply;
+  Uint32 context_id;
+};
+
+constexpr size_t kMaxStatusChunkSize = 16 * kKiB;
+constexpr size_t kMaxDescriptorCount = (kMaxStatusChunkSize - sizeof(StatusChunkHeader)) / sizeof(BlockDescriptor);
+
+uint32_t encode_state(const NbdExtent& extent) {
+  return extent.is_allocated ? 0 : kStateHole | kStateZero;
+}
+
+uint32_t encode_state(const NbdBitmapExtent& extent) {
+  return extent.is_dirty ? kStateDirty : 0;
+}
 
 Task<Status> complete_immediately() {
   co_return Status();
@@ -88,7 +102,7 @@ uint32_t ServerRequest::validate_header() const {
     case Command::kFlush:
       return 0;
     case Command::kBlockStatus:
-      return is_in_range && header_.length > 0 && session_.has_allocation_context ? 0 : kErrorInvalid;
+      return is_in_range && header_.length > 0 && !session_.meta_contexts.empty() ? 0 : kErrorInvalid;
     default:
       return kErrorInvalid;
   }
@@ -101,7 +115,7 @@ size_t ServerRequest::get_buffer_size() const {
     case Command::kWrite:
       return header_.length;
     case Command::kBlockStatus:
-      return kMaxDescriptorCount * sizeof(BlockDescriptor);
+      return session_.meta_contexts.size() * kMaxStatusChunkSize;
     default:
       return 0;
   }
@@ -119,32 +133,55 @@ Task<Status> ServerRequest::execute() {
     case Command::kWrite:
       return target.write_bytes(header_.offset, get_buffer(), force_unit_access);
     case Command::kBlockStatus:
-      return query_allocation();
+      return query_block_status();
     default:
       return target.write_zeroes(header_.offset, header_.length, force_unit_access);
   }
 }
 
-Task<Status> ServerRequest::query_allocation() {
-  const Result<std::vector<NbdExtent>> extents =
-      co_await session_.export_handle->get_allocation(header_.offset, header_.length);
-  if (!extents.ok()) co_return extents.status();
+template <typename Extent>
+Status ServerRequest::append_status_chunk(size_t index, const Result<std::vector<Extent>>& extents,
+                                          uint32_t default_state) {
+  ECVOL_RETURN_IF_ERROR(extents.status());
   const size_t max_count = (header_.flags & kCmdFlagReqOne) != 0 ? 1 : kMaxDescriptorCount;
-  auto* const descriptors = reinterpret_cast<BlockDescriptor*>(get_buffer().data());
+  uint8_t* const chunk = get_buffer().data() + status_length_;
+  auto* const descriptors = reinterpret_cast<BlockDescriptor*>(chunk + sizeof(StatusChunkHeader));
+  size_t count = 0;
   uint32_t remaining_length = header_.length;
-  for (const NbdExtent& extent : *extents) {
+  for (const Extent& extent : *extents) {
     const uint32_t length = std::min<uint64_t>(extent.length, remaining_length);
-    const uint32_t state = extent.is_allocated ? 0 : kStateHole | kStateZero;
     if (length == 0) continue;
-    if (descriptor_count_ == 0 || descriptors[descriptor_count_ - 1].state != state) {
-      if (descriptor_count_ == max_count) break;
-      descriptors[descriptor_count_++] = {.length = 0, .state = state};
+    if (count == 0 || descriptors[count - 1].state != encode_state(extent)) {
+      if (count == max_count) break;
+      descriptors[count++] = {.length = 0, .state = encode_state(extent)};
     }
-    descriptors[descriptor_count_ - 1].length = descriptors[descriptor_count_ - 1].length + length;
+    descriptors[count - 1].length = descriptors[count - 1].length + length;
     remaining_length -= length;
   }
-  // "Allocated" is always a safe answer.
-  if (descriptor_count_ == 0) descriptors[descriptor_count_++] = {.length = header_.length, .state = 0};
+  if (count == 0) descriptors[count++] = {.length = header_.length, .state = default_state};
+  const StatusChunkHeader header{{.flags = index + 1 == session_.meta_contexts.size() ? kReplyFlagDone : 0,
+                                  .type = kReplyTypeBlockStatus,
+                                  .cookie = header_.cookie,
+                                  .length = sizeof(Uint32) + count * sizeof(BlockDescriptor)},
+                                 index + 1};
+  std::ranges::copy(view_bytes(header), chunk);
+  status_length_ += sizeof(header) + count * sizeof(BlockDescriptor);
+  return {};
+}
+
+Task<Status> ServerRequest::query_block_status() {
+  NbdExport& target = *session_.export_handle;
+  for (size_t index = 0; index < session_.meta_contexts.size(); ++index) {
+    const std::string& context = session_.meta_contexts[index];
+    if (context == kAllocationContext) {
+      const auto extents = co_await target.get_allocation(header_.offset, header_.length);
+      ECVOL_CO_RETURN_IF_ERROR(append_status_chunk(index, extents, 0));
+    } else {
+      const auto extents =
+          co_await target.read_bitmap(context.substr(kBitmapContextPrefix.size()), header_.offset, header_.length);
+      ECVOL_CO_RETURN_IF_ERROR(append_status_chunk(index, extents, kStateDirty));
+    }
+  }
   co_return Status();
 }
 
@@ -200,9 +237,9 @@ void ServerRequest::append_reply(OutputQueue& output, size_t prefix_length) {
   } else if (error_ != 0) {
     append_chunk_header(output, kReplyTypeError, 0, Uint32(error_), /* message length */ Uint16(0));
   } else if (is_block_status) {
-    const Bytes descriptors = get_buffer().first(descriptor_count_ * sizeof(BlockDescriptor));
-    append_chunk_header(output, kReplyTypeBlockStatus, descriptors.size(), Uint32(kAllocationContextId));
-    output.append_bytes(make_iovec(descriptors));
+    // The prefix has the flag of a last chunk, and only a RequestOrder sends it early.
+    ECVOL_CHECK(prefix_length == 0 || session_.meta_contexts.size() == 1);
+    output.append_bytes(make_iovec(get_buffer().first(status_length_).subspan(prefix_length)));
   } else if (!is_read || header_.length == 0) {
     append_chunk_header(output, kReplyTypeNone, 0);
   } else {

@@ -46,7 +46,10 @@ class ServerRequest {
   bool modifies_export() const;
   uint32_t validate_header() const;
   uint16_t get_allowed_flags() const;
-  Task<Status> query_allocation();
+  Task<Status> query_block_status();
+  // Appends the chunk of the session's context `index` to the buffer. `default_state` is true of any range.
+  template <typename Extent>
+  Status append_status_chunk(size_t index, const Result<std::vector<Extent>>& extents, uint32_t default_state);
   template <WireMessage... T>
   void append_reply_header(OutputQueue& output, const T&... fields);
   template <WireMessage... T>
@@ -59,7 +62,7 @@ class ServerRequest {
   PayloadBuffer allocation_;
   MutableBytes buffer_;
   size_t prefix_length_ = 0;
-  size_t descriptor_count_ = 0;  // Of a block status reply, in buffer_.
+  size_t status_length_ = 0;  // Of the chunks of a block status reply, in buffer_.
   std::array<uint8_t, sizeof(StructuredReplyHeader) + sizeof(Uint64)> reply_header_{};
 };
 

@@ -146,7 +146,7 @@ TEST_F(ClientTest, ReceivesChunksAndProbesByteByByte) {
       "no" +
       encode_messages(Probe{.token = 7},
                       StructuredReplyHeader{.type = kReplyTypeBlockStatus, .cookie = headers[2].cookie, .length = 12},
-                      Uint32(kAllocationContextId), BlockDescriptor{512, kStateHole},
+                      Uint32(1), BlockDescriptor{512, kStateHole},
                       StructuredReplyHeader{.type = kReplyTypeOffsetData, .cookie = headers[0].cookie, .length = 10},
                       Uint64(5)) +
       "ab";
