@@ -151,6 +151,7 @@ void Catalog::update_totals() {
 Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, std::shared_ptr<void> owner) {
   const Result<Entry*> entry = find_entry(name);
   if (!entry.ok()) return entry.status();
+  ECVOL_RETURN_IF_ERROR(check_no_rollback((*entry)->volume));
   ++(*entry)->open_serial;
   return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, get_identity((*entry)->volume),
                                         (*entry)->state, (*entry)->open_count);
@@ -179,7 +180,8 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .clone_count = entry.clone_count,
           .snapshots = describe_snapshots(entry),
           .snapshot_bytes = entry.count_log_extents() * layout_.get_extent_size(),
-          .snapshot_reserve_bytes = volume.snapshot_reserve_extent_count * layout_.get_extent_size()};
+          .snapshot_reserve_bytes = volume.snapshot_reserve_extent_count * layout_.get_extent_size(),
+.rollback_name = volume.snapshots.find_available_name(volume.rollback.snapshot_id)};
 }
 
 std::vector<VolumeInfo> Catalog::list_volumes() const {
@@ -521,6 +523,7 @@ Task<> Catalog::commit_deletion(Entry entry) {
   VolumeEntry& volume = entries_.at(volume_id).volume;
   if (!volume.snapshots.entries.empty() || volume.snapshot_reserve_extent_count != 0) {
     volume.snapshots = {};
+    volume.rollback = {};
     volume.snapshot_reserve_extent_count = 0;
     co_await update_undo_logs(entries_.at(volume_id));
   }

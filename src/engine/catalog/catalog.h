@@ -69,7 +69,10 @@ class Catalog {
   Task<Status> clone_volume(std::string template_name, std::vector<std::string> names, VolumeAttributes attributes);
   Task<Result<uint64_t>> flatten_volume(std::string name);
   Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds);
-  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names);
+  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks);
+  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin);
+  Task<Result<uint64_t>> roll_back_volumes(std::string name, std::vector<std::string> volume_names,
+                                           RollbackOptions options);
   Result<std::shared_ptr<Volume>> open_snapshot(const std::string& volume_name, const std::string& name, uint64_t nonce,
                                                 std::shared_ptr<void> owner);
   Task<Status> set_snapshot_reserve(std::string name, uint64_t size);
@@ -90,7 +93,7 @@ class Catalog {
  private:
   struct Entry {
     uint64_t count_log_extents() const;
-    bool has_unused_reserve() const { return count_log_extents() < volume.snapshot_reserve_extent_count; }
+    bool has_unused_reserve() const { return count_log_extents() < volume.count_reserve_extents(); }
 
     VolumeEntry volume;  // As committed.
     uint64_t allocated_extent_count = 0;
@@ -162,6 +165,8 @@ class Catalog {
   void count_clones();
 
   // catalog_snapshots.cc.
+  static Status make_missing_snapshot_error(const VolumeEntry& volume, const std::string& name);
+  static Status check_snapshot_available(const VolumeEntry& volume, const std::string& name);
   std::vector<SnapshotInfo> describe_snapshots(const Entry& entry) const;
   Result<std::vector<VolumeEntry>> copy_volume_entries(const std::vector<std::string>& names);
   Task<Status> commit_snapshots_flag(TimePoint deadline);
@@ -174,6 +179,12 @@ class Catalog {
   Task<Status> cut_volumes(std::vector<Cut>& cuts, TimePoint deadline);
   // Makes all of the pending snapshots available, or none.
   Task<Status> finish_creation(const std::vector<Cut>& cuts, Status cut_status);
+
+  // catalog_rollback.cc.
+  static Status check_no_rollback(const VolumeEntry& volume);
+  // Commits the rollback of all `volumes`, whose `rollback.snapshot_id` is set, or of none.
+  Task<Status> start_rollbacks(std::vector<VolumeEntry> volumes, bool accepts_data_loss);
+  Task<Status> finish_rollbacks(std::vector<std::string> identities);
 
   // catalog_undo_logs.cc.
   void update_snapshot_reservation(Entry& entry);

@@ -11,7 +11,7 @@ Task<Status> Catalog::freeze_volume(std::string name) {
   const TimePoint deadline = context_.get_io_deadline();
   if (const Result<Entry*> entry = find_entry(name); entry.ok() && (*entry)->volume.is_template()) co_return Status{};
   const auto check_freeze = [&](const Entry& entry) -> Status {
-    if (entry.volume.template_id == 0) return {};
+    if (entry.volume.template_id == 0) return check_no_rollback(entry.volume);
     return make_error(ErrorCode::kFailedPrecondition, "volume {} is a clone; use `ecvol volume flatten` first",
                       quote_name(name));
   };
@@ -67,6 +67,7 @@ Task<Result<uint64_t>> Catalog::flatten_volume(std::string name) {
   if ((*entry)->volume.template_id == 0) co_return 0;
   // The handle prevents the deletion of the entry.
   const Result<std::shared_ptr<Volume>> handle = open_volume(name, nullptr);
+  if (!handle.ok()) co_return handle.status();
   VolumeState& state = *(*entry)->state;
   const Result<uint64_t> remaining_size = co_await run_on(state.get_executor(), state.copy_template_blocks(end_time));
   if (!remaining_size.ok() || *remaining_size != 0) co_return remaining_size;

@@ -156,6 +156,7 @@ struct EntryExtension {
     archive.visit_required(3, self.template_id);
     archive.visit_required(4, self.snapshots);
     archive.visit_required(5, self.snapshot_reserve_extent_count);
+    archive.visit_required(6, self.rollback);
   }
 
   std::vector<StoredAttachment> attachments;  // Those that may write.
@@ -163,6 +164,7 @@ struct EntryExtension {
   uint32_t template_id = 0;
   SnapshotList snapshots;
   uint32_t snapshot_reserve_extent_count = 0;
+  StoredRollback rollback;
 };
 
 void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
@@ -173,6 +175,7 @@ void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
   EntryExtension extension;
   extension.template_id = entry.template_id;
   extension.snapshots = entry.snapshots;
+  extension.rollback = entry.rollback;
   extension.snapshot_reserve_extent_count = entry.snapshot_reserve_extent_count;
   for (const Attachment& attachment : entry.attachments) {
     if (!attachment.is_read_only) extension.attachments.push_back({attachment});
@@ -193,6 +196,7 @@ bool decode_extensions(Decoder& decoder, VolumeTableBlock& entries) {
     if (entry == entries.end() || (extension.template_id != 0 && entry->is_template())) return false;
     if (!extension.snapshots.is_valid()) return false;
     entry->template_id = extension.template_id;
+    entry->rollback = extension.rollback;
     entry->snapshots = std::move(extension.snapshots);
     entry->snapshot_reserve_extent_count = extension.snapshot_reserve_extent_count;
     for (const Attachment& attachment : extension.attachments) {

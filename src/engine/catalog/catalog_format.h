@@ -44,7 +44,12 @@ struct VolumeEntry {
   uint32_t template_id = 0;  // Positive for a clone.
   SnapshotList snapshots{};
   uint32_t snapshot_reserve_extent_count = 0;
+  StoredRollback rollback{};
 
+  bool is_rolling_back() const { return rollback.snapshot_id != 0; }
+  uint32_t count_reserve_extents() const {
+    return std::max(snapshot_reserve_extent_count, rollback.reserve_extent_count);
+  }
   bool is_template() const { return attributes.contains(kTemplateAttribute); }
 };
 

@@ -13,12 +13,13 @@ namespace {
 class SnapshotHandle final : public Volume {
  public:
   SnapshotHandle(std::shared_ptr<void> owner, Scope& scope, std::string identity, std::shared_ptr<VolumeState> state,
-                 SnapshotId snapshot)
+                 SnapshotId snapshot, std::map<std::string, uint32_t> earlier_log_ids)
       : owner_(std::move(owner)),
         scope_(scope),
         identity_(std::move(identity)),
         state_(std::move(state)),
-        snapshot_(snapshot) {}
+        snapshot_(snapshot),
+earlier_log_ids_(std::move(earlier_log_ids)) {}
 
   const std::string& get_identity() const override { return identity_; }
   uint64_t get_size() const override { return snapshot_.size; }
@@ -30,6 +31,11 @@ class SnapshotHandle final : public Volume {
   Task<Status> write_zeroes(uint64_t, uint64_t, Duration) override { return refuse_write(); }
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
     return run_request(state_->get_snapshot_allocation(snapshot_, offset, length));
+  }
+  Task<Result<std::vector<ChangeRun>>> get_changes(std::string earlier_name, uint64_t offset, uint64_t length) override {
+    const auto log_id = earlier_log_ids_.find(earlier_name);
+    return run_request(
+        state_->get_snapshot_changes(snapshot_, log_id != earlier_log_ids_.end() ? log_id->second : 0, offset, length));
   }
 
  private:
@@ -46,10 +52,20 @@ class SnapshotHandle final : public Volume {
   const std::string identity_;
   const std::shared_ptr<VolumeState> state_;
   const SnapshotId snapshot_;
+  const std::map<std::string, uint32_t> earlier_log_ids_;  // By the names of their snapshots and bookmarks.
 };
 
-Status make_missing_snapshot_error(const VolumeEntry& volume, const std::string& name) {
-  return make_error(ErrorCode::kNotFound, "volume {} has no snapshot {}", quote_name(volume.name), quote_name(name));
+// A pending snapshot counts too.
+Status check_snapshot_list(const VolumeEntry& volume) {
+  const SnapshotList& list = volume.snapshots;
+  if (encode_value(list).size() <= kMaxSnapshotListSize &&
+      list.entries.size() - list.count_entries(SnapshotState::kHidden) <= kMaxSnapshotCount) {
+    return {};
+  }
+  return make_error(ErrorCode::kResourceExhausted,
+                    "volume {} has reached the limit of {} snapshots, or of {} bytes for their entries; delete its "
+                    "oldest snapshot",
+                    quote_name(volume.name), kMaxSnapshotCount, kMaxSnapshotListSize);
 }
 
 Task<> store_result(Task<Status> task, std::shared_ptr<Status> result) {
@@ -66,6 +82,18 @@ Task<> call_for_volumes(const Cuts& cuts, Function function) {
 
 }  // namespace
 
+Status Catalog::make_missing_snapshot_error(const VolumeEntry& volume, const std::string& name) {
+  return make_error(ErrorCode::kNotFound, "volume {} has no snapshot {}", quote_name(volume.name), quote_name(name));
+}
+
+Status Catalog::check_snapshot_available(const VolumeEntry& volume, const std::string& name) {
+  const SnapshotEntry* const snapshot = volume.snapshots.find_snapshot(name);
+  if (snapshot == nullptr) return make_missing_snapshot_error(volume, name);
+  if (snapshot->state == SnapshotState::kAvailable) return {};
+  return make_error(ErrorCode::kNotFound, "snapshot {} {}", quote_name(volume.name + "/" + name),
+                    snapshot->state == SnapshotState::kExpired ? "has expired" : "is a bookmark, and has no content");
+}
+
 std::vector<SnapshotInfo> Catalog::describe_snapshots(const Entry& entry) const {
   std::vector<SnapshotInfo> snapshots;
   for (const SnapshotEntry& snapshot : entry.volume.snapshots.entries) {
@@ -75,7 +103,9 @@ std::vector<SnapshotInfo> Catalog::describe_snapshots(const Entry& entry) const 
                            .group_id = snapshot.group_id,
                            .created_unix_seconds = snapshot.unix_seconds,
                            .size_bytes = snapshot.block_count * kBlockSize,
-                           .is_expired = snapshot.state == SnapshotState::kExpired});
+                           .is_expired = snapshot.state == SnapshotState::kExpired,
+.is_bookmark = snapshot.state == SnapshotState::kBookmark,
+.origin = snapshot.origin});
     }
     const auto log = entry.extents_by_log.find(snapshot.id);
     if (log != entry.extents_by_log.end() && !snapshots.empty() && !snapshots.back().is_expired)
@@ -89,14 +119,16 @@ Result<std::shared_ptr<Volume>> Catalog::open_snapshot(const std::string& volume
   const Result<Entry*> entry = find_entry(volume_name);
   if (!entry.ok()) return entry.status();
   const VolumeEntry& volume = (*entry)->volume;
+  ECVOL_RETURN_IF_ERROR(check_snapshot_available(volume, name));
   const SnapshotEntry* const snapshot = volume.snapshots.find_snapshot(name);
-  if (snapshot == nullptr || (nonce != 0 && nonce != snapshot->get_nonce()))
-    return make_missing_snapshot_error(volume, name);
-  if (snapshot->state == SnapshotState::kExpired)
-    return make_error(ErrorCode::kNotFound, "snapshot {} has expired", quote_name(volume.name + "/" + name));
+  if (nonce != 0 && nonce != snapshot->get_nonce()) return make_missing_snapshot_error(volume, name);
+  std::map<std::string, uint32_t> earlier_log_ids;
+  for (const SnapshotEntry& other : volume.snapshots.entries) {
+    if (other.is_listed() && other.id < snapshot->id) earlier_log_ids[other.name] = other.id;
+  }
   return std::make_shared<SnapshotHandle>(
       std::move(owner), context_.scope, fmt::format("{}/{}@{}", get_identity(volume), name, snapshot->get_nonce()),
-      (*entry)->state, SnapshotId{snapshot->id, snapshot->block_count * kBlockSize});
+      (*entry)->state, SnapshotId{snapshot->id, snapshot->block_count * kBlockSize}, std::move(earlier_log_ids));
 }
 
 Result<std::vector<VolumeEntry>> Catalog::copy_volume_entries(const std::vector<std::string>& names) {
@@ -126,16 +158,44 @@ Task<Status> Catalog::apply_checked_change(Task<Status> change, TimePoint deadli
   co_return *result;
 }
 
-Task<Status> Catalog::delete_snapshots(std::string name, std::vector<std::string> volume_names) {
+Task<Status> Catalog::delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks) {
   const TimePoint deadline = context_.get_io_deadline();
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
   Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(volume_names);
   if (!volumes.ok()) co_return volumes.status();
   for (VolumeEntry& volume : *volumes) {
-    const SnapshotEntry* const snapshot = volume.snapshots.find_snapshot(name);
+    SnapshotEntry* const snapshot = volume.snapshots.find_snapshot(name);
     if (snapshot == nullptr) co_return make_missing_snapshot_error(volume, name);
-    volume.snapshots.delete_snapshot(snapshot->id);
+    if (snapshot->id == volume.rollback.snapshot_id) co_return check_no_rollback(volume);
+    if (!keeps_bookmarks) {
+      volume.snapshots.delete_snapshot(snapshot->id);
+    } else if (snapshot->state == SnapshotState::kAvailable) {
+      snapshot->state = SnapshotState::kBookmark;
+    }
   }
+  co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
+}
+
+// Only the last snapshot may change its name, because a reader of a later one selects it by name.
+Task<Status> Catalog::name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name,
+                                             uint64_t origin) {
+  ECVOL_CO_RETURN_IF_ERROR(check_name(name, "snapshot"));
+  const TimePoint deadline = context_.get_io_deadline();
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
+  Result<std::vector<VolumeEntry>> volumes = copy_volume_entries({volume_name});
+  if (!volumes.ok()) co_return volumes.status();
+  VolumeEntry& volume = volumes->front();
+  std::vector<SnapshotEntry>& entries = volume.snapshots.entries;
+  if (entries.empty() || entries.back().get_nonce() != nonce || entries.back().state != SnapshotState::kAvailable) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the received snapshot is no longer the last one of volume {}",
+                         quote_name(volume.name));
+  }
+  if (volume.snapshots.find_snapshot(name) != nullptr)
+    co_return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists", quote_name(volume.name + "/" + name));
+  entries.back().name = std::move(name);
+  entries.back().origin = origin;
+  ECVOL_CO_RETURN_IF_ERROR(check_snapshot_list(volume));
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
   co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
 }
 
@@ -170,6 +230,7 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
   size_t table_size = 0;
   for (const auto& [id, entry] : entries_) table_size += encode_value(entry.volume.snapshots).size();
   for (VolumeEntry& volume : volumes) {
+    ECVOL_RETURN_IF_ERROR(check_no_rollback(volume));
     SnapshotList& list = volume.snapshots;
     if (list.find_snapshot(name) != nullptr)
       return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists", quote_name(volume.name + "/" + name));
@@ -179,15 +240,8 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
     const size_t old_size = encode_value(list).size();
     list.epoch = journal_space_.get_region_state().snapshot_epoch;
     list.entries.push_back(snapshot);
-    const size_t size = encode_value(list).size();
-    if (size > kMaxSnapshotListSize ||
-        std::ranges::count_if(list.entries, &SnapshotEntry::is_listed) >= int64_t{kMaxSnapshotCount}) {
-      return make_error(ErrorCode::kResourceExhausted,
-                        "volume {} has reached the limit of {} snapshots, or of {} bytes for their entries; delete its "
-                        "oldest snapshot",
-                        quote_name(volume.name), kMaxSnapshotCount, kMaxSnapshotListSize);
-    }
-    table_size += size - old_size;
+    ECVOL_RETURN_IF_ERROR(check_snapshot_list(volume));
+    table_size += encode_value(list).size() - old_size;
     if (!entries_.at(volume.id).has_unused_reserve()) ++extent_count;
   }
   if (extent_count > count_extents_for_logs()) {

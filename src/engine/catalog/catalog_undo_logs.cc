@@ -15,7 +15,7 @@ uint64_t Catalog::Entry::count_log_extents() const {
 
 // A volume reserves its logs' extents, and at least its snapshot reserve.
 void Catalog::update_snapshot_reservation(Entry& entry) {
-  const uint64_t count = std::max<uint64_t>(entry.count_log_extents(), entry.volume.snapshot_reserve_extent_count);
+  const uint64_t count = std::max<uint64_t>(entry.count_log_extents(), entry.volume.count_reserve_extents());
   reserved_extent_count_ += count - std::exchange(entry.snapshot_reservation, count);
 }
 
@@ -56,6 +56,12 @@ void Catalog::recover_snapshots(Entry& entry, uint64_t epoch) {
   SnapshotList& snapshots = entry.volume.snapshots;
   const size_t old_count = snapshots.count_entries(SnapshotState::kAvailable);
   snapshots.recover_entries(epoch);
+  if (entry.volume.is_rolling_back() && snapshots.find_available_name(entry.volume.rollback.snapshot_id).empty()) {
+    entry.volume.rollback = {};
+    context_.emit_event(EventSeverity::kCritical, "rollback_abandoned",
+                        "the snapshot of the rollback of volume {} has expired, so only a part of it is rolled back",
+                        quote_name(entry.volume.name));
+  }
   if (epoch == context_.term && old_count != snapshots.count_entries(SnapshotState::kAvailable)) {
     context_.emit_event(EventSeverity::kWarning, "snapshot_expired",
                         "the {} snapshots of volume {} have expired, because the accepted loss may include their keys",
@@ -151,6 +157,8 @@ Task<Result<uint32_t>> Catalog::allocate_log_extent(uint32_t log_id, bool may_ex
     if (entry == nullptr) co_return absl::ResourceExhaustedError("the snapshot has expired, because the set is full");
     const bool has_space = entry->has_unused_reserve() || count_extents_for_logs() != 0;
     if (has_space && !free_extents_.empty()) break;
+    // Its reserve suffices, unless a damaged log has made it start another extent early.
+    may_expire = may_expire && !entry->volume.is_rolling_back();
     if (has_space ? freeing_extent_count_ == blocked_extent_count_ : !may_expire)
       co_return absl::ResourceExhaustedError("no extent is free for the snapshot's undo log");
     if (has_space || is_changing_) {
@@ -173,6 +181,7 @@ Task<Result<uint32_t>> Catalog::allocate_log_extent(uint32_t log_id, bool may_ex
 Task<> Catalog::expire_snapshot(const Entry& requester) {
   const auto get_excess = [&](const auto& item) {
     const Entry& entry = item.second;
+    if (entry.volume.is_rolling_back()) return INT64_MIN;
     return static_cast<int64_t>(entry.count_log_extents() + (&entry == &requester ? 1 : 0)) -
            entry.volume.snapshot_reserve_extent_count;
   };

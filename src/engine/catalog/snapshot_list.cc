@@ -18,7 +18,7 @@ bool SnapshotList::is_valid() const {
   bool has_earlier_log = false;
   for (const SnapshotEntry& entry : entries) {
     if (entry.id <= std::exchange(last_id, entry.id) || entry.id == UINT32_MAX) return false;
-    if (entry.state < SnapshotState::kPending || entry.state > SnapshotState::kExpired) return false;
+    if (entry.state < SnapshotState::kPending || entry.state > SnapshotState::kBookmark) return false;
     if (entry.state == (has_earlier_log ? SnapshotState::kExpired : SnapshotState::kHidden)) return false;
     if (entry.state == SnapshotState::kPending && &entry != &entries.back()) return false;
     has_earlier_log = has_log(entry);
@@ -32,6 +32,11 @@ const SnapshotEntry* SnapshotList::find_snapshot(const std::string& name) const 
   return entry != entries.end() ? &*entry : nullptr;
 }
 
+std::string SnapshotList::find_available_name(uint32_t id) const {
+  const auto entry = std::ranges::find(entries, id, &SnapshotEntry::id);
+  return entry != entries.end() && entry->state == SnapshotState::kAvailable ? entry->name : "";
+}
+
 size_t SnapshotList::count_entries(SnapshotState state) const {
   return std::ranges::count(entries, state, &SnapshotEntry::state);
 }
@@ -41,6 +46,8 @@ UndoLogIds SnapshotList::list_log_ids() const {
   for (const SnapshotEntry& entry : entries) {
     if (has_log(entry)) ids.listed.push_back(entry.id);
     if (entry.state == SnapshotState::kAvailable) ids.readable.push_back(entry.id);
+    if (entry.state == SnapshotState::kAvailable || entry.state == SnapshotState::kPending)
+      ids.first_content_id = std::min(ids.first_content_id, entry.id);
   }
   return ids;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "engine/volume/undo_log_ids.h"
@@ -16,16 +17,18 @@ enum class SnapshotState : uint8_t {
   kAvailable = 2,  // It can be read.
   kHidden = 3,     // It is deleted or was never completed, and an older snapshot needs its log.
   kExpired = 4,    // It has no log.
+  kBookmark = 5,   // It cannot be read, and its log tells which blocks have changed since.
 };
 
 struct SnapshotEntry {
   bool operator==(const SnapshotEntry&) const = default;
-  bool is_listed() const { return state == SnapshotState::kAvailable || state == SnapshotState::kExpired; }
+  bool is_listed() const { return state != SnapshotState::kPending && state != SnapshotState::kHidden; }
   // Unlike `id`, it differs from that of a snapshot that an older copy of the set has created.
   uint64_t get_nonce() const { return uint64_t{random_value} << 32 | id; }
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.id, self.state);
     archive.visit_required(2, self.name, self.random_value, self.unix_seconds, self.block_count, self.group_id);
+    archive.visit_required(3, self.origin);
   }
 
   uint32_t id = 0;  // The owner of its log's extents. Volumes and snapshots share one sequence of ids.
@@ -35,6 +38,16 @@ struct SnapshotEntry {
   uint64_t unix_seconds = 0;
   uint64_t block_count = 0;
   uint32_t group_id = 0;
+  uint64_t origin = 0;
+};
+
+// A rollback in progress (N16).
+struct StoredRollback {
+  bool operator==(const StoredRollback&) const = default;
+  static void visit_fields(auto& self, auto& archive) { archive(self.snapshot_id, self.reserve_extent_count); }
+
+  uint32_t snapshot_id = 0;           // Of an available snapshot, or 0.
+  uint32_t reserve_extent_count = 0;  // The volume's logs need at most these until the end.
 };
 
 // The expired entries come first, and the first of the others is not hidden. Only an addition makes the encoding
@@ -47,6 +60,11 @@ struct SnapshotList {
 
   // Null unless such an entry is listed.
   const SnapshotEntry* find_snapshot(const std::string& name) const;
+  SnapshotEntry* find_snapshot(const std::string& name) {
+    return const_cast<SnapshotEntry*>(std::as_const(*this).find_snapshot(name));
+  }
+  // Empty unless the snapshot `id` is available.
+  std::string find_available_name(uint32_t id) const;
   size_t count_entries(SnapshotState state) const;
   UndoLogIds list_log_ids() const;
   // Whether the last entry is `id`, and pending.

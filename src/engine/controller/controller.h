@@ -89,7 +89,15 @@ class Controller {
   Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds);
   // Fails with kNotFound, and deletes nothing, unless each volume lists `name`. Open handles fail afterwards. Space is
   // freed once no older snapshot of the volume remains.
-  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names);
+  // With `keeps_bookmarks`, the snapshots that are available become bookmarks instead.
+  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks = false);
+  // Renames the volume's last snapshot, which must have `nonce`, and sets its origin.
+  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin);
+  // Gives the volumes the content of their snapshots `name`, and keeps their sizes and all snapshots. Refuses a volume
+  // that is open or attached. Works for a quarter of the I/O timeout, and returns the bytes that remain for further
+  // calls. Until one returns 0, also after a crash, none of the volumes can be opened.
+  Task<Result<uint64_t>> roll_back_volumes(std::string name, std::vector<std::string> volume_names,
+                                           RollbackOptions options = {});
   // A read-only handle, which does not count in the volume's `open_count`. Its identity is "<volume's>/<name>@<nonce>".
   // Fails with kNotFound if the snapshot is missing or expired, or if `nonce` is neither 0 nor the snapshot's.
   Task<Result<std::shared_ptr<Volume>>> open_snapshot(std::string volume_name, std::string name, uint64_t nonce = 0);

@@ -19,6 +19,13 @@ struct SnapshotInfo {
   // The extents that hold the old content of the blocks written between this snapshot and the next listed one.
   uint64_t log_bytes = 0;
   bool is_expired = false;  // Its content is given up. It stays listed until it is deleted.
+  bool is_bookmark = false;  // It has no content, and is the start of the changes up to later snapshots.
+  uint64_t origin = 0;       // Positive for the verified copy of a snapshot, which it identifies.
+};
+
+struct RollbackOptions {
+  bool is_continuation = false;    // Starts no rollback, in case another caller has finished it.
+  bool accepts_data_loss = false;  // The snapshot's unreadable blocks become zeros.
 };
 
 }  // namespace ecvol

@@ -14,7 +14,7 @@ inline constexpr uint64_t kUndoKeysPerBlock = 509;
 enum class UndoKind : uint8_t {
   kCopy = 1,  // The extent's next slot has the old content.
   kZero = 2,
-  kLost = 3,  // The old content was unreadable.
+  kLost = 3,  // The old content was unreadable, or no snapshot needs it.
 };
 
 struct UndoKey {

@@ -56,16 +56,21 @@ std::optional<UndoEntry> UndoIndex::find_entry(uint64_t block) const {
   return decode_word(*word);
 }
 
-bool UndoIndex::may_hold_data(VolumeBlockRange blocks) const {
+void UndoIndex::visit_entries(VolumeBlockRange blocks, absl::FunctionRef<void(uint64_t, UndoEntry)> visitor) const {
   for (uint64_t index = blocks.begin / kIndexChunkBlockCount; index * kIndexChunkBlockCount < blocks.end; ++index) {
     const auto chunk = sorted_chunks_.find(index);
-    const auto is_data = [&](uint64_t word) {
+    if (chunk == sorted_chunks_.end()) continue;
+    for (const uint64_t word : chunk->second) {
       const uint64_t block = index * kIndexChunkBlockCount + (word >> kOffsetShift);
-      return decode_word(word).kind != UndoKind::kZero && blocks.overlaps({block, block + 1});
-    };
-    if (chunk != sorted_chunks_.end() && std::ranges::any_of(chunk->second, is_data)) return true;
+      if (blocks.overlaps({block, block + 1})) visitor(block, decode_word(word));
+    }
   }
-  return false;
+}
+
+bool UndoIndex::may_hold_data(VolumeBlockRange blocks) const {
+  bool has_data = false;
+  visit_entries(blocks, [&](uint64_t, UndoEntry entry) { has_data |= entry.kind != UndoKind::kZero; });
+  return has_data;
 }
 
 }  // namespace ecvol

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <memory>
@@ -36,6 +37,8 @@ class UndoIndex {
   // Does nothing if `block` has an entry.
   void insert_entry(uint64_t block, UndoEntry entry);
   std::optional<UndoEntry> find_entry(uint64_t block) const;
+  // In ascending order of the blocks.
+  void visit_entries(VolumeBlockRange blocks, absl::FunctionRef<void(uint64_t block, UndoEntry)> visitor) const;
   // Whether one of `blocks` has an entry other than kZero.
   bool may_hold_data(VolumeBlockRange blocks) const;
   uint64_t get_memory_size() const { return memory_size_; }

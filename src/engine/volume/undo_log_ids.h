@@ -10,6 +10,8 @@ namespace ecvol {
 struct UndoLogIds {
   std::vector<uint32_t> listed;
   std::vector<uint32_t> readable;  // Those whose snapshot is available.
+  // No snapshot reads the logs before it, so their keys need no content (N17).
+  uint32_t first_content_id = UINT32_MAX;
 };
 
 }  // namespace ecvol

@@ -39,6 +39,7 @@ struct VolumeInfo {
   std::vector<SnapshotInfo> snapshots;  // Oldest first.
   uint64_t snapshot_bytes = 0;          // The extents of their undo logs.
   uint64_t snapshot_reserve_bytes = 0;  // No snapshot expires while `snapshot_bytes` need not exceed it.
+  std::string rollback_name;            // The snapshot of an unfinished rollback, during which the volume is closed.
 };
 
 // Changes the `attributes` or the `attachments` of its argument or removes holders from its two lists, or returns the
@@ -48,6 +49,11 @@ using AttributeEditor = std::function<Status(VolumeInfo&)>;
 struct AllocationRun {
   uint64_t length = 0;
   bool is_allocated = false;  // An unallocated run reads as zeros.
+};
+
+struct ChangeRun {
+  uint64_t length = 0;
+  bool is_changed = false;  // An unchanged run has the same content at both times.
 };
 
 // An open volume. It may be used and released on any executor, and requests are cheapest on get_executor(). The handle
@@ -77,6 +83,11 @@ class Volume {
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration = {}) = 0;
   // Runs that cover the range exactly.
   virtual Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) = 0;
+  // Of a snapshot, since an earlier snapshot or bookmark of its volume. The runs cover a prefix of the range.
+  virtual Task<Result<std::vector<ChangeRun>>> get_changes(std::string /*earlier_name*/, uint64_t /*offset*/,
+                                                           uint64_t /*length*/) {
+    co_return absl::InvalidArgumentError("only a snapshot has changes");
+  }
 };
 
 }  // namespace ecvol

@@ -15,6 +15,13 @@ OldBlock make_old_block(uint64_t block, const uint8_t* content) {
   return {{block, UndoKind::kCopy}, Block::copy_from(content)};
 }
 
+Result<std::vector<OldBlock>> make_keys_without_content(const std::vector<uint64_t>& blocks) {
+  std::vector<OldBlock> old_blocks;
+  old_blocks.reserve(blocks.size());
+  for (const uint64_t block : blocks) old_blocks.push_back({{block, UndoKind::kLost}, {}});
+  return old_blocks;
+}
+
 Task<> prove_records(Checkpointer& checkpointer, std::shared_ptr<std::optional<Status>> result,
                      std::shared_ptr<Notifier> finished) {
   *result = co_await checkpointer.commit_checkpoint(kNoDeadline);
@@ -155,7 +162,9 @@ Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBl
     for (uint64_t block = blocks.begin;
          (block = find_unsaved_block(*log, {block, part_end}, skipped_blocks)) < part_end;)
       unsaved_blocks.push_back(block++);
-    Result<std::vector<OldBlock>> old_blocks = co_await read_old_blocks(std::move(unsaved_blocks), deadline);
+    Result<std::vector<OldBlock>> old_blocks = log->get_id() < log_ids_.first_content_id
+                                                   ? make_keys_without_content(unsaved_blocks)
+                                                   : co_await read_old_blocks(std::move(unsaved_blocks), deadline);
     if (!old_blocks.ok()) co_return old_blocks.status();
     if (previous_part) ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(previous_part, deadline));
     ECVOL_CO_RETURN_IF_ERROR(co_await append_old_blocks(*log, *old_blocks, deadline));

@@ -8,6 +8,7 @@ namespace ecvol {
 namespace {
 
 constexpr uint64_t kSnapshotPartSize = 640 * kKiB;
+constexpr uint64_t kMaxChangeQuerySize = 128 * kMiB;
 
 }  // namespace
 
@@ -155,6 +156,34 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_snapshot_allocation(Sn
   co_return list_allocation_runs(offset, length, [&](uint64_t block) {
     return !holes.contains(block / context_.layout.get_extent_block_count());
   });
+}
+
+// A block has changed if a log between the two has its key. Without a part of those keys, any block may have (N18).
+Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotId snapshot, uint32_t earlier_log_id,
+                                                                       uint64_t offset, uint64_t length) {
+  const TimePoint deadline = context_.get_io_deadline();
+  Status status = check_snapshot(snapshot, offset, length);
+  const auto first_log = std::ranges::find(undo_logs_, earlier_log_id, &UndoLog::get_id);
+  if (first_log == undo_logs_.end()) status.Update(absl::NotFoundError("the earlier snapshot is deleted or has expired"));
+  if (!status.ok()) co_return co_await confirm_snapshot(snapshot, status, deadline);
+  const uint64_t end = offset + std::min(length, kMaxChangeQuerySize - offset % kBlockSize);
+  const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(end, kBlockSize)};
+  std::vector<bool> changes(blocks.get_count());
+  const std::vector logs(first_log, std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id));
+  for (auto log = logs.begin(); log != logs.end() && status.ok(); ++log) {
+    if ((*log)->has_uncommitted_keys()) status = co_await wait_for_save(last_save_, deadline);
+    if (status.ok()) status = co_await (*log)->update_index(deadline);
+    (*log)->get_index().visit_entries(blocks, [&](uint64_t block, UndoEntry) { changes[block - blocks.begin] = true; });
+  }
+  const bool has_all_keys = !absl::IsDataLoss(status);
+  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_snapshot(snapshot, has_all_keys ? status : Status(), deadline));
+  std::vector<ChangeRun> runs;
+  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    const bool is_changed = !has_all_keys || changes[block - blocks.begin];
+    if (runs.empty() || runs.back().is_changed != is_changed) runs.push_back({0, is_changed});
+    runs.back().length += std::min(end, (block + 1) * kBlockSize) - std::max(offset, block * kBlockSize);
+  }
+  co_return runs;
 }
 
 }  // namespace ecvol

@@ -119,6 +119,12 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> read_snapshot(SnapshotId snapshot, uint64_t offset, MutableBytes buffer, Duration queue_duration);
   Task<Result<std::vector<AllocationRun>>> get_snapshot_allocation(SnapshotId snapshot, uint64_t offset,
                                                                    uint64_t length);
+  Task<Result<std::vector<ChangeRun>>> get_snapshot_changes(SnapshotId snapshot, uint32_t earlier_log_id,
+                                                            uint64_t offset, uint64_t length);
+  // No tenant has the volume open during these two. The first returns the extents that the logs may need for the
+  // second, which writes the snapshot's blocks until `end_time` and returns the bytes that remain.
+  Task<Result<uint64_t>> prepare_rollback(uint32_t log_id, bool accepts_data_loss);
+  Task<Result<uint64_t>> restore_blocks(uint32_t log_id, bool accepts_data_loss, TimePoint end_time);
 
  private:
   // Both of the last two compare blocks without a keyed entry with their parity (K9).
@@ -276,6 +282,16 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
                                  TimePoint deadline);
   Task<Status> read_snapshot_part(SnapshotId snapshot, uint64_t offset, MutableBytes buffer, TimePoint deadline);
 
+  // volume_rollback.cc.
+  struct RollbackWindow {
+    VolumeBlockRange blocks;
+    std::vector<std::optional<UndoKind>> first_keys;  // For each of `blocks`, from the snapshot's log on.
+    uint64_t unsaved_count = 0;                       // Of those with a key, but none in the newest log.
+  };
+  Task<Status> wait_for_all_keys();
+  Task<Result<RollbackWindow>> find_rollback_blocks(uint32_t log_id, uint64_t first_block, bool accepts_data_loss);
+  Task<Status> restore_range(uint32_t log_id, VolumeBlockRange blocks, bool accepts_data_loss);
+
   VolumeServices& services_;
   Context& context_;
   Lane& lane_;
@@ -298,6 +314,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   UndoLogIds log_ids_;
   std::shared_ptr<WriteRequest> last_save_;  // The last request of a log in `stream_`.
   uint64_t cut_count_ = 0;
+  uint64_t restored_block_count_ = 0;  // The blocks below it are as in the snapshot of the rollback.
   bool is_cut_prepared_ = false;
   bool is_held_ = false;  // By a cut.
   OverdueWrites overdue_writes_;
