@@ -5,6 +5,7 @@
 
 #include "admin/health.h"
 #include "base/units.h"
+#include "cli/backup_command.h"
 #include "cli/text.h"
 
 namespace ecvol {
@@ -20,20 +21,6 @@ std::string format_snapshot_list(const Json& snapshots) {
                     snapshot.at("group_id").is_null() ? "-" : snapshot.at("group_id").dump(), snapshot.at("state")});
   }
   return format_table(rows);
-}
-
-// Adds the argument VOLUME/NAME, which sets `volumes` and `name`.
-CLI::Option* add_snapshot_argument(CLI::App& command, const std::shared_ptr<Json>& arguments) {
-  const auto store_names = [=](const std::string& text) {
-    (*arguments)["volumes"] = text.substr(0, text.find('/'));
-    (*arguments)["name"] = text.substr(text.find('/') + 1);
-  };
-  return command.add_option_function<std::string>("SNAPSHOT", store_names, "As `snapshot list` names it")
-      ->type_name("VOLUME/NAME")
-      ->check([](const std::string& text) {
-        const bool is_valid = std::ranges::count(text, '/') == 1 && text.find(',') == std::string::npos;
-        return is_valid ? "" : "expected VOLUME/NAME, such as db/monday";
-      });
 }
 
 // The command takes either VOLUME/NAME or --group NAME.
@@ -72,10 +59,38 @@ void add_create_command(CLI::App& group, CommandContext& context) {
   });
 }
 
+Status run_rollback(CommandContext& context, Json arguments) {
+  // The first request reads the keys of all logs since the snapshot.
+  const TimePoint deadline = std::chrono::steady_clock::now() + context.timeout.value_or(kUnlimitedTimeout);
+  for (;; arguments["is_continuation"] = true) {
+    context.timeout = std::max<Duration>(deadline - std::chrono::steady_clock::now(), 1ms);
+    const Result<Json> progress = context.make_client().send_request("snapshot/rollback", arguments);
+    ECVOL_RETURN_IF_ERROR(progress.status());
+    if (progress->at("remaining_bytes") != 0) continue;
+    context.print_result(*progress,
+                         fmt::format("Rolled {} back to {}.", format_count(progress->at("volume_count"), "volume"),
+                                     arguments.value("name", "")));
+    return {};
+  }
+}
+
 }  // namespace
 
+CLI::Option* add_snapshot_argument(CLI::App& command, const std::shared_ptr<Json>& arguments) {
+  const auto store_names = [=](const std::string& text) {
+    (*arguments)["volumes"] = text.substr(0, text.find('/'));
+    (*arguments)["name"] = text.substr(text.find('/') + 1);
+  };
+  return command.add_option_function<std::string>("SNAPSHOT", store_names, "As `snapshot list` names it")
+      ->type_name("VOLUME/NAME")
+      ->check([](const std::string& text) {
+        const bool is_valid = std::ranges::count(text, '/') == 1 && text.find(',') == std::string::npos;
+        return is_valid ? "" : "expected VOLUME/NAME, such as db/monday";
+      });
+}
+
 void add_snapshot_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& group = add_command_group(app, "snapshot", "Create, list and delete snapshots");
+  CLI::App& group = add_command_group(app, "snapshot", "Create, list, delete, roll back and send snapshots");
   add_create_command(group, context);
 
   const std::shared_ptr<Json> arguments = make_arguments();
@@ -86,10 +101,24 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
 
   CLI::App& deletion = add_request_command(
       group, context, {"delete", "Delete a snapshot, or a group of them", "ecvol snapshot delete db/monday"},
-      "snapshot/delete", arguments, [](const Json& response) {
-        return fmt::format("Deleted {}.", format_count(response.at("snapshot_count"), "snapshot"));
+      "snapshot/delete", arguments, [=](const Json& response) {
+        return fmt::format("Deleted {}{}.", arguments->contains("keep_bookmark") ? "the content of " : "",
+                           format_count(response.at("snapshot_count"), "snapshot"));
       });
   add_snapshot_selection(deletion, arguments);
+  deletion.add_flag_callback(
+      "--keep-bookmark", [=] { (*arguments)["keep_bookmark"] = true; },
+      "Keep recording which blocks change, for the next incremental backup");
+
+  CLI::App& rollback = add_admin_command(
+      group, context,
+      {"rollback", "Give unused volumes the content of a snapshot", "ecvol snapshot rollback db/monday"},
+      [&context, arguments] { return run_rollback(context, *arguments); });
+  add_snapshot_selection(rollback, arguments);
+  rollback.add_flag_callback(
+      "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },
+      "Write zeros for the snapshot's unreadable blocks");
+  add_backup_commands(group, context);
 }
 
 }  // namespace ecvol

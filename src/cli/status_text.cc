@@ -154,7 +154,7 @@ void append_resources(std::string& text, const SetStatus& status) {
     append_field(text, "clones",
                  fmt::format("{} of {}", status.clone_count, format_count(status.template_count, "template")));
   }
-  if (status.snapshot_count + status.expired_snapshot_count != 0) {
+  if (status.snapshot_bytes + status.expired_snapshot_count != 0) {
     append_field(text, "snapshots",
                  fmt::format("{} in {}, {} expired", status.snapshot_count, format_size(status.snapshot_bytes),
                              status.expired_snapshot_count));

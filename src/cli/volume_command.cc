@@ -83,6 +83,9 @@ std::string format_volume(const Json& volume) {
                                               format_size(volume.at("snapshot_bytes")),
                                               format_size(volume.at("snapshot_reserve_bytes")))});
   }
+  if (!volume.at("rollback").is_null())
+    rows.push_back({"rollback:", "unfinished, to " + volume.at("rollback").get<std::string>()});
+  if (!volume.at("send_progress").is_null()) rows.push_back({"send:", "unfinished, so the content is a partial copy"});
   for (const Json& identity : volume.at("identities")) {
     rows.push_back(
         {"identity:", identity.at("name").get<std::string>() + (identity.at("is_read_only") ? " (read-only)" : "")});

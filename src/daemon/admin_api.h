@@ -14,6 +14,9 @@
 
 namespace ecvol {
 
+// Exists while the volume holds the partial copy of a send. Only the sender interprets it.
+inline constexpr char kSendProgressAttribute[] = "send";
+
 // The attributes that the arguments of volume/create and volume/set ask for.
 VolumeAttributes read_volume_settings(RequestArguments& arguments);
 Status check_settings(const VolumeAttributes& settings);

@@ -63,6 +63,7 @@ Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
     attachments.push_back(describe_attachment(attachment));
     if (attachment.is_active_writer()) hosts.insert(attachment.format_host());
   }
+  const auto progress = volume.attributes.find(kSendProgressAttribute);
   Json document = volume;
   document.update({{"identity", volume.identity},
                    {"attachments", attachments},
@@ -72,6 +73,8 @@ Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
                    {"template", volume.template_name.empty() ? Json() : Json(volume.template_name)},
                    {"clone_count", volume.clone_count},
                    {"snapshot_count", volume.snapshots.size()},
+                   {"rollback", volume.rollback_name.empty() ? Json() : Json(volume.rollback_name)},
+                   {"send_progress", progress == volume.attributes.end() ? Json() : Json(progress->second)},
                    {"snapshot_bytes", volume.snapshot_bytes},
                    {"snapshot_reserve_bytes", volume.snapshot_reserve_bytes},
                    {"is_read_only", policy.is_read_only},

@@ -1,13 +1,17 @@
 // The admin operations on snapshots.
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <ctime>
 
+#include "base/mix_bits.h"
 #include "daemon/admin_api.h"
 
 namespace ecvol {
 namespace {
+
+constexpr size_t kMaxSendProgressSize = 256;
 
 struct SnapshotSelector {
   std::string name;
@@ -24,8 +28,10 @@ Result<SnapshotSelector> read_selector(RequestArguments& arguments, const std::s
   return selector;
 }
 
-// The identities of the volumes whose snapshots `name` one command has created.
-Task<Result<std::vector<std::string>>> find_group(Controller& controller, std::string name) {
+// The selector's volumes, or else those whose snapshots of its name one command has created.
+Task<Result<std::vector<std::string>>> find_group(Controller& controller, SnapshotSelector selector) {
+  if (!selector.volumes.empty()) co_return selector.volumes;
+  const std::string& name = selector.name;
   const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
   std::map<uint32_t, std::vector<std::string>> groups;
@@ -54,15 +60,24 @@ Task<Result<std::vector<VolumeInfo>>> list_selected_volumes(Controller& controll
   co_return volumes;
 }
 
+// It identifies the content in all sets, and so depends on neither the names nor the set's UUID.
+uint64_t compute_snapshot_id(const SnapshotInfo& snapshot) {
+  return mix_bits(snapshot.nonce ^ mix_bits(snapshot.created_unix_seconds));
+}
+
 Json describe_snapshot(const VolumeInfo& volume, const SnapshotInfo& snapshot) {
+  const char* state = snapshot.is_bookmark ? "bookmark" : "ready";
+  if (snapshot.is_expired) state = "expired";
   return {{"volume", volume.name},
+          {"id", format_snapshot_nonce(compute_snapshot_id(snapshot))},
+          {"origin", snapshot.origin == 0 ? Json() : Json(format_snapshot_nonce(snapshot.origin))},
           {"name", snapshot.name},
           {"export_name", format_export_name({volume.name, volume.identity, "", snapshot.name, snapshot.nonce})},
           {"group_id", snapshot.group_id == 0 ? Json() : Json(snapshot.group_id)},
           {"created_unix_seconds", snapshot.created_unix_seconds},
           {"size_bytes", snapshot.size_bytes},
           {"log_bytes", snapshot.log_bytes},
-          {"state", snapshot.is_expired ? "expired" : "ready"}};
+          {"state", state}};
 }
 
 Task<Result<Json>> create_snapshots(Controller& controller, SnapshotSelector selector) {
@@ -86,12 +101,45 @@ Task<Result<Json>> create_snapshots(Controller& controller, SnapshotSelector sel
 }
 
 // Returns the number of snapshots.
-Task<Result<size_t>> delete_snapshots(Controller& controller, SnapshotSelector selector) {
-  Result<std::vector<std::string>> volumes = selector.volumes;
-  if (volumes->empty()) volumes = co_await find_group(controller, selector.name);
+Task<Result<size_t>> delete_snapshots(Controller& controller, SnapshotSelector selector, bool keeps_bookmarks) {
+  const Result<std::vector<std::string>> volumes = co_await find_group(controller, selector);
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
-  ECVOL_CO_RETURN_IF_ERROR(co_await controller.delete_snapshots(selector.name, *volumes));
+  ECVOL_CO_RETURN_IF_ERROR(co_await controller.delete_snapshots(selector.name, *volumes, keeps_bookmarks));
   co_return volumes->size();
+}
+
+Task<Result<Json>> roll_back_volumes(Controller& controller, SnapshotSelector selector, RollbackOptions options) {
+  const Result<std::vector<std::string>> volumes = co_await find_group(controller, selector);
+  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+  const Result<uint64_t> remaining_size = co_await controller.roll_back_volumes(selector.name, *volumes, options);
+  ECVOL_CO_RETURN_IF_ERROR(remaining_size.status());
+  co_return Json{{"volume_count", volumes->size()}, {"remaining_bytes", *remaining_size}};
+}
+
+// An empty `progress` removes the record.
+Task<Status> store_send_progress(Controller& controller, std::string volume_name, std::string progress) {
+  if (progress.size() > kMaxSendProgressSize)
+    co_return make_error(ErrorCode::kInvalidArgument, "argument 'progress' exceeds {} bytes", kMaxSendProgressSize);
+  co_return co_await controller.update_volume_attributes(std::move(volume_name), [progress](VolumeInfo& volume) {
+    volume.attributes.erase(kSendProgressAttribute);
+    if (!progress.empty()) volume.attributes.emplace(kSendProgressAttribute, progress);
+    return Status();
+  });
+}
+
+Task<Status> finish_send(Controller& controller, std::string volume_name, std::string id, std::string name,
+                         std::string origin_text) {
+  uint64_t origin = 0;
+  if (!absl::SimpleHexAtoi(origin_text, &origin))
+    co_return make_error(ErrorCode::kInvalidArgument, "argument 'origin' is not a snapshot's id: {:.64}", origin_text);
+  const Result<VolumeInfo> volume = co_await controller.get_volume_info(std::move(volume_name));
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  const auto snapshot = std::ranges::find_if(volume->snapshots, [&](const SnapshotInfo& other) {
+    return format_snapshot_nonce(compute_snapshot_id(other)) == id;
+  });
+  if (snapshot == volume->snapshots.end())
+    co_return make_error(ErrorCode::kNotFound, "volume {} has no snapshot with the id {:.64}", volume->name, id);
+  co_return co_await controller.name_received_snapshot(volume->identity, snapshot->nonce, std::move(name), origin);
 }
 
 Task<Result<Json>> list_snapshots(Controller& controller, std::optional<std::string> volume_name) {
@@ -132,10 +180,32 @@ void AdminApi::add_snapshot_operations() {
   operations_["snapshot/delete"] = [this](RequestArguments& arguments) -> Result<Json> {
     const Result<SnapshotSelector> selector = read_selector(arguments, "group");
     ECVOL_RETURN_IF_ERROR(selector.status());
-    const Result<size_t> count = run_task(arguments, delete_snapshots(controller_, *selector));
+    const Result<size_t> count = run_task(
+        arguments, delete_snapshots(controller_, *selector, arguments.read_value<bool>("keep_bookmark", false)));
     ECVOL_RETURN_IF_ERROR(count.status());
     record_request(arguments);
     return Json{{"snapshot_count", *count}};
+  };
+  operations_["snapshot/rollback"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const Result<SnapshotSelector> selector = read_selector(arguments, "group");
+    ECVOL_RETURN_IF_ERROR(selector.status());
+    const RollbackOptions options{.is_continuation = arguments.read_value<bool>("is_continuation", false),
+                                  .accepts_data_loss = arguments.read_value<bool>("accept_data_loss", false)};
+    Result<Json> progress = run_task(arguments, roll_back_volumes(controller_, *selector, options));
+    if (progress.ok() && !options.is_continuation) record_request(arguments);
+    return progress;
+  };
+  operations_["snapshot/record-send"] = [this](RequestArguments& arguments) -> Result<Json> {
+    ECVOL_RETURN_IF_ERROR(
+        run_task(arguments, store_send_progress(controller_, arguments.read_value<std::string>("volume"),
+                                                arguments.read_value<std::string>("progress"))));
+    return Json{{"is_successful", true}};
+  };
+  operations_["snapshot/finish-send"] = [this](RequestArguments& arguments) {
+    return run_change(
+        arguments,
+        finish_send(controller_, arguments.read_value<std::string>("volume"), arguments.read_value<std::string>("id"),
+                    arguments.read_value<std::string>("name"), arguments.read_value<std::string>("origin")));
   };
 }
 

@@ -17,6 +17,10 @@ const std::string& get_volume_selector(const ExportName& export_name) {
   return export_name.identity.empty() ? export_name.name : export_name.identity;
 }
 
+Status make_missing_snapshot_error(const ExportName& export_name) {
+  return make_error(ErrorCode::kNotFound, "snapshot '{:.400}' does not exist", format_export_name(export_name));
+}
+
 }  // namespace
 
 ExportProvider::ExportProvider(ExportServices services, AccessPolicy policy)
@@ -76,7 +80,7 @@ Task<Result<std::shared_ptr<Volume>>> ExportProvider::open_snapshot(NbdClientInf
   const VolumeInfo& info = volume->info;
   const auto snapshot = std::ranges::find(info.snapshots, export_name.snapshot_name, &SnapshotInfo::name);
   if (snapshot == info.snapshots.end() || export_name.snapshot_nonce.value_or(snapshot->nonce) != snapshot->nonce)
-    co_return make_error(ErrorCode::kNotFound, "snapshot '{:.400}' does not exist", format_export_name(export_name));
+    co_return make_missing_snapshot_error(export_name);
   export_name = {info.name, info.identity, "", snapshot->name, snapshot->nonce};
   co_return co_await services_.controller.open_snapshot(info.identity, snapshot->name, snapshot->nonce);
 }
@@ -122,6 +126,21 @@ Task<Result<std::vector<std::string>>> ExportProvider::list_exports(NbdClientInf
     if (policy->authorize_client(client, volume.name, volume.attributes).ok()) names.push_back(std::move(volume.name));
   }
   co_return names;
+}
+
+Task<Result<std::vector<std::string>>> ExportProvider::list_bitmaps(NbdOpenRequest request) {
+  std::vector<std::string> names;
+  const Result<ExportName> export_name = parse_export_name(request.name);
+  if (!export_name.ok() || export_name->snapshot_name.empty()) co_return names;
+  ECVOL_CO_RETURN_IF_ERROR(admit_client(request.client));
+  const Result<ClientVolume> volume =
+      co_await run_on(services_.control_executor, find_client_volume(request.client, *export_name));
+  ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  for (const SnapshotInfo& snapshot : volume->info.snapshots) {
+    if (snapshot.name == export_name->snapshot_name) co_return names;
+    if (!snapshot.is_expired) names.push_back(snapshot.name);
+  }
+  co_return make_missing_snapshot_error(*export_name);
 }
 
 void ExportProvider::report_refusal(const NbdClientInfo& client, const Status& reason) {

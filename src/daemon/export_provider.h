@@ -21,6 +21,8 @@ class ExportProvider final : public NbdExportProvider {
 
   Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override;
   Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) override;
+  // A snapshot has one for each earlier snapshot and bookmark of its volume.
+  Task<Result<std::vector<std::string>>> list_bitmaps(NbdOpenRequest request) override;
   Task<Result<std::vector<nbd::AttachmentEntry>>> run_attachment_request(NbdClientInfo client,
                                                                          nbd::AttachmentRequest request) override;
   Result<nbd::Readiness> get_readiness(const NbdClientInfo& client) override;

@@ -77,4 +77,14 @@ Task<Result<std::vector<NbdExtent>>> VolumeExport::get_allocation(uint64_t offse
   co_return extents;
 }
 
+Task<Result<std::vector<NbdBitmapExtent>>> VolumeExport::read_bitmap(std::string name, uint64_t offset,
+                                                                     uint64_t length) {
+  const Result<std::vector<ChangeRun>> runs =
+      co_await run_request({RequestKind::kBlockStatus, length}, volume_->get_changes(std::move(name), offset, length));
+  ECVOL_CO_RETURN_IF_ERROR(runs.status());
+  std::vector<NbdBitmapExtent> extents;
+  for (const ChangeRun& run : *runs) extents.push_back({.length = run.length, .is_dirty = run.is_changed});
+  co_return extents;
+}
+
 }  // namespace ecvol

@@ -41,6 +41,7 @@ class VolumeExport final : public NbdExport {
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) override;
   Task<Status> flush_writes() override;
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
+  Task<Result<std::vector<NbdBitmapExtent>>> read_bitmap(std::string name, uint64_t offset, uint64_t length) override;
 
  private:
   template <typename T>

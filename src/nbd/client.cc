@@ -63,9 +63,9 @@ Task<Result<nbd::NegotiatedExport>> request_export(nbd::ClientHandshake& handsha
     const std::string context = options.bitmap_name.empty()
                                     ? std::string(nbd::kAllocationContext)
                                     : std::string(nbd::kBitmapContextPrefix) + options.bitmap_name;
-    handshake.queue_option(nbd::kOptSetMetaContext, nbd::encode_string(options.export_name) +
-                                                        nbd::encode_messages(nbd::Uint32(1)) +
-                                                        nbd::encode_string(context));
+    handshake.queue_option(
+        nbd::kOptSetMetaContext,
+        nbd::encode_string(options.export_name) + nbd::encode_messages(nbd::Uint32(1)) + nbd::encode_string(context));
   }
   handshake.queue_export_option(nbd::kOptGo, options.export_name);
   if (options.confirm_probe) ECVOL_CO_RETURN_IF_ERROR((co_await handshake.receive_replies(nbd::kOptProbes)).status());
@@ -79,6 +79,20 @@ Task<Result<nbd::NegotiatedExport>> request_export(nbd::ClientHandshake& handsha
   }
   co_return co_await handshake.receive_export(nbd::kOptGo);
 }
+
+struct AwaitedRequest final : NbdRequest, std::suspend_always {
+  void await_suspend(std::coroutine_handle<> handle) {
+    continuation = handle;
+    client->submit(*this);
+  }
+  void complete(Status status) override {
+    result = std::move(status);
+    continuation.resume();
+  }
+  NbdClient* client = nullptr;
+  std::coroutine_handle<> continuation;
+  Status result;
+};
 
 }  // namespace
 
@@ -506,19 +520,6 @@ void NbdClient::close() {
 
 Task<Status> execute_request(NbdClient& client, NbdCommand command, uint64_t offset, uint32_t length,
                              const void* buffer, bool force_unit_access) {
-  struct AwaitedRequest final : NbdRequest, std::suspend_always {
-    void await_suspend(std::coroutine_handle<> handle) {
-      continuation = handle;
-      client->submit(*this);
-    }
-    void complete(Status status) override {
-      result = std::move(status);
-      continuation.resume();
-    }
-    NbdClient* client = nullptr;
-    std::coroutine_handle<> continuation;
-    Status result;
-  };
   const iovec payload{const_cast<void*>(buffer), length};
   AwaitedRequest request;
   request.client = &client;
@@ -529,6 +530,19 @@ Task<Status> execute_request(NbdClient& client, NbdCommand command, uint64_t off
   if (buffer != nullptr) request.buffers = {&payload, 1};
   co_await request;
   co_return std::move(request.result);
+}
+
+Task<Result<std::vector<nbd::BlockDescriptor>>> query_block_status(NbdClient& client, ByteRange range) {
+  std::vector<nbd::BlockDescriptor> descriptors;
+  AwaitedRequest request;
+  request.client = &client;
+  request.command = NbdCommand::kBlockStatus;
+  request.offset = range.offset;
+  request.length = range.length;
+  request.descriptors = &descriptors;
+  co_await request;
+  ECVOL_CO_RETURN_IF_ERROR(request.result);
+  co_return descriptors;
 }
 
 }  // namespace ecvol

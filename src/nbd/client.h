@@ -98,5 +98,7 @@ class NbdClient {
 // Submits one request with at most one buffer and waits for its completion.
 Task<Status> execute_request(NbdClient& client, NbdCommand command, uint64_t offset, uint32_t length,
                              const void* buffer = nullptr, bool force_unit_access = false);
+// The result is not empty, and covers a prefix of `range` or more.
+Task<Result<std::vector<nbd::BlockDescriptor>>> query_block_status(NbdClient& client, ByteRange range);
 
 }  // namespace ecvol

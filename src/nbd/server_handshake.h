@@ -13,7 +13,7 @@ struct Session {
   NbdClientInfo client;
   bool uses_structured_replies = false;
   std::vector<std::string> meta_contexts;  // The selected ones. Their ids count from 1.
-  bool answers_probes = false;  // By kOptProbes.
+  bool answers_probes = false;             // By kOptProbes.
   // The end of the handshake, which the transmission phase sends: the client can send no request before that exists.
   std::string final_reply;
 };

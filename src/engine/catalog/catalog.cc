@@ -181,7 +181,7 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .snapshots = describe_snapshots(entry),
           .snapshot_bytes = entry.count_log_extents() * layout_.get_extent_size(),
           .snapshot_reserve_bytes = volume.snapshot_reserve_extent_count * layout_.get_extent_size(),
-.rollback_name = volume.snapshots.find_available_name(volume.rollback.snapshot_id)};
+          .rollback_name = volume.snapshots.find_available_name(volume.rollback.snapshot_id)};
 }
 
 std::vector<VolumeInfo> Catalog::list_volumes() const {

@@ -96,8 +96,8 @@ Task<Result<uint64_t>> Catalog::roll_back_volumes(std::string name, std::vector<
     const uint32_t snapshot_id = volume.snapshots.find_snapshot(name)->id;
     const bool is_started = std::exchange(volume.rollback.snapshot_id, snapshot_id) == snapshot_id;
     if (!is_started && options.is_continuation) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "another command has finished or replaced the rollback of {}",
-                           quote_name(volume.name));
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "another command has finished or replaced the rollback of {}", quote_name(volume.name));
     }
     if (!is_started) unstarted_volumes.push_back(volume);
     rollbacks.emplace_back(get_identity(volume), snapshot_id);

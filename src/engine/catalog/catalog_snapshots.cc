@@ -19,7 +19,7 @@ class SnapshotHandle final : public Volume {
         identity_(std::move(identity)),
         state_(std::move(state)),
         snapshot_(snapshot),
-earlier_log_ids_(std::move(earlier_log_ids)) {}
+        earlier_log_ids_(std::move(earlier_log_ids)) {}
 
   const std::string& get_identity() const override { return identity_; }
   uint64_t get_size() const override { return snapshot_.size; }
@@ -32,7 +32,8 @@ earlier_log_ids_(std::move(earlier_log_ids)) {}
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
     return run_request(state_->get_snapshot_allocation(snapshot_, offset, length));
   }
-  Task<Result<std::vector<ChangeRun>>> get_changes(std::string earlier_name, uint64_t offset, uint64_t length) override {
+  Task<Result<std::vector<ChangeRun>>> get_changes(std::string earlier_name, uint64_t offset,
+                                                   uint64_t length) override {
     const auto log_id = earlier_log_ids_.find(earlier_name);
     return run_request(
         state_->get_snapshot_changes(snapshot_, log_id != earlier_log_ids_.end() ? log_id->second : 0, offset, length));
@@ -104,8 +105,8 @@ std::vector<SnapshotInfo> Catalog::describe_snapshots(const Entry& entry) const 
                            .created_unix_seconds = snapshot.unix_seconds,
                            .size_bytes = snapshot.block_count * kBlockSize,
                            .is_expired = snapshot.state == SnapshotState::kExpired,
-.is_bookmark = snapshot.state == SnapshotState::kBookmark,
-.origin = snapshot.origin});
+                           .is_bookmark = snapshot.state == SnapshotState::kBookmark,
+                           .origin = snapshot.origin});
     }
     const auto log = entry.extents_by_log.find(snapshot.id);
     if (log != entry.extents_by_log.end() && !snapshots.empty() && !snapshots.back().is_expired)

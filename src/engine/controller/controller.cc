@@ -530,19 +530,22 @@ Task<Status> Controller::create_snapshots(std::string name, std::vector<std::str
   });
 }
 
-Task<Status> Controller::delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks) {
+Task<Status> Controller::delete_snapshots(std::string name, std::vector<std::string> volume_names,
+                                          bool keeps_bookmarks) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return active->get_catalog().delete_snapshots(name, volume_names, keeps_bookmarks);
   });
 }
 
-Task<Status> Controller::name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin) {
+Task<Status> Controller::name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name,
+                                                uint64_t origin) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return active->get_catalog().name_received_snapshot(volume_name, nonce, name, origin);
   });
 }
 
-Task<Result<uint64_t>> Controller::roll_back_volumes(std::string name, std::vector<std::string> volume_names, RollbackOptions options) {
+Task<Result<uint64_t>> Controller::roll_back_volumes(std::string name, std::vector<std::string> volume_names,
+                                                     RollbackOptions options) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return active->get_catalog().roll_back_volumes(name, volume_names, options);
   });

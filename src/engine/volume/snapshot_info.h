@@ -18,7 +18,7 @@ struct SnapshotInfo {
   uint64_t size_bytes = 0;  // Of the volume at the creation.
   // The extents that hold the old content of the blocks written between this snapshot and the next listed one.
   uint64_t log_bytes = 0;
-  bool is_expired = false;  // Its content is given up. It stays listed until it is deleted.
+  bool is_expired = false;   // Its content is given up. It stays listed until it is deleted.
   bool is_bookmark = false;  // It has no content, and is the start of the changes up to later snapshots.
   uint64_t origin = 0;       // Positive for the verified copy of a snapshot, which it identifies.
 };

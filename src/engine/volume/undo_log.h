@@ -71,7 +71,8 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   const UndoIndex& get_index() const { return index_; }
   // Adds the indexed ones of `blocks` to the saved blocks, which are incomplete for a while after a takeover.
   void restore_saved_blocks(VolumeBlockRange blocks) {
-    if (!is_sealed_) index_.visit_entries(blocks, [this](uint64_t block, UndoEntry) { saved_blocks_.insert_block(block); });
+    if (!is_sealed_)
+      index_.visit_entries(blocks, [this](uint64_t block, UndoEntry) { saved_blocks_.insert_block(block); });
   }
 
  private:

@@ -1,5 +1,5 @@
-// Gives each block that has a key since a snapshot its content in that snapshot. These are ordinary writes, so the later
-// snapshots keep their content, and a repetition after a crash changes nothing (N16).
+// Gives each block that has a key since a snapshot its content in that snapshot. These are ordinary writes, so the
+// later snapshots keep their content, and a repetition after a crash changes nothing (N16).
 #include <algorithm>
 
 #include "engine/volume/volume_state.h"
@@ -91,7 +91,8 @@ Task<Result<uint64_t>> VolumeState::restore_blocks(uint32_t log_id, bool accepts
   const uint64_t max_count = std::min<uint64_t>(kMaxRestoreRangeBlockCount, context_.layout.max_request_block_count);
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_all_keys());
   while (restored_block_count_ < get_size() / kBlockSize) {
-    const Result<RollbackWindow> window = co_await find_rollback_blocks(log_id, restored_block_count_, accepts_data_loss);
+    const Result<RollbackWindow> window =
+        co_await find_rollback_blocks(log_id, restored_block_count_, accepts_data_loss);
     if (!window.ok()) co_return window.status();
     const auto has_key = [&](uint64_t block) {
       return block < window->blocks.end && window->first_keys[block - window->blocks.begin].has_value();
@@ -107,7 +108,7 @@ Task<Result<uint64_t>> VolumeState::restore_blocks(uint32_t log_id, bool accepts
       }
       ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(ranges)));
       restored_block_count_ = block;
-      if (get_time() >= end_time) co_return get_size() - block * kBlockSize;
+      if (get_time() >= end_time) co_return get_size() - block* kBlockSize;
     }
   }
   co_return 0;

@@ -164,7 +164,8 @@ Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotI
   const TimePoint deadline = context_.get_io_deadline();
   Status status = check_snapshot(snapshot, offset, length);
   const auto first_log = std::ranges::find(undo_logs_, earlier_log_id, &UndoLog::get_id);
-  if (first_log == undo_logs_.end()) status.Update(absl::NotFoundError("the earlier snapshot is deleted or has expired"));
+  if (first_log == undo_logs_.end())
+    status.Update(absl::NotFoundError("the earlier snapshot is deleted or has expired"));
   if (!status.ok()) co_return co_await confirm_snapshot(snapshot, status, deadline);
   const uint64_t end = offset + std::min(length, kMaxChangeQuerySize - offset % kBlockSize);
   const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(end, kBlockSize)};

@@ -285,7 +285,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // volume_rollback.cc.
   struct RollbackWindow {
     VolumeBlockRange blocks;
-    std::vector<std::optional<UndoKind>> first_keys;  // For each of `blocks`, from the snapshot's log on.
+    std::vector<std::optional<UndoKind>> first_keys{};  // For each of `blocks`, from the snapshot's log on.
     uint64_t unsaved_count = 0;                       // Of those with a key, but none in the newest log.
   };
   Task<Status> wait_for_all_keys();

@@ -1,0 +1,1 @@
+ecvol_add_library(backup ecvol_admin ecvol_nbd)

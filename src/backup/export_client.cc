@@ -1,0 +1,144 @@
+#include "backup/export_client.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/buffer.h"
+#include "base/task_group.h"
+
+namespace ecvol {
+namespace {
+
+constexpr uint64_t kMaxTransferSize = 256 * kKiB;
+constexpr size_t kQueueDepth = 128;
+
+using RangeAction = std::function<Task<Status>(ByteRange)>;
+
+// The runs of the blocks of `window` whose index satisfies `is_selected`, each of at most `max_length` bytes.
+std::vector<ByteRange> list_ranges(ByteRange window, uint64_t max_length,
+                                   const std::function<bool(size_t)>& is_selected) {
+  std::vector<ByteRange> ranges;
+  for (size_t index = 0; index < window.length / kBlockSize; ++index) {
+    if (!is_selected(index)) continue;
+    const uint64_t offset = window.offset + index * kBlockSize;
+    if (ranges.empty() || ranges.back().offset + ranges.back().length != offset || ranges.back().length == max_length)
+      ranges.push_back({.offset = offset});
+    ranges.back().length += kBlockSize;
+  }
+  return ranges;
+}
+
+// An error ends the other workers too.
+Task<Status> run_worker(std::span<const ByteRange>& ranges, const RangeAction& action) {
+  while (!ranges.empty()) {
+    const ByteRange range = std::exchange(ranges, ranges.subspan(1)).front();
+    const Status status = co_await action(range);
+    if (status.ok()) continue;
+    ranges = {};
+    co_return status;
+  }
+  co_return Status();
+}
+
+Status process_ranges(EventLoop& loop, std::span<const ByteRange> ranges, const RangeAction& action) {
+  std::vector<Task<Status>> workers;
+  while (workers.size() < std::min(kQueueDepth, ranges.size())) workers.push_back(run_worker(ranges, action));
+  return start_with_future(loop, run_all_checked(std::move(workers))).get();
+}
+
+}  // namespace
+
+Result<ExportClient> ExportClient::connect(EventLoop& loop, const HostPort& address, const std::string& export_name,
+                                           const std::string& bitmap_name) {
+  // An agent waits up to 20 s for a controller.
+  NbdClientOptions options{
+      .export_name = export_name, .timeout = 30s, .uses_block_status = true, .bitmap_name = bitmap_name};
+  Result<std::unique_ptr<NbdClient>> client =
+      start_with_future(loop, NbdClient::connect(address, std::move(options))).get();
+  if (!client.ok())
+    return make_error(client.status().code(), "{}: {}", format_host_port(address), get_message(client.status()));
+  const auto destroy_client = [&loop](NbdClient* pointer) {
+    start_with_future(loop, call_on(loop, [pointer] { delete pointer; })).get();
+  };
+  return ExportClient(loop, export_name, !bitmap_name.empty(),
+                      std::shared_ptr<NbdClient>(client->release(), destroy_client));
+}
+
+Status ExportClient::describe_error(const Status& status, ByteRange range) const {
+  if (status.ok()) return status;
+  return make_error(status.code(), "export {}, offset={} length={}: {}", name_, range.offset, range.length,
+                    get_message(status));
+}
+
+Task<Status> ExportClient::run_request(NbdCommand command, ByteRange range, const void* buffer) const {
+  co_return describe_error(co_await execute_request(*client_, command, range.offset, range.length, buffer), range);
+}
+
+Result<BlockMask> ExportClient::read_mask(ByteRange window) const {
+  BlockMask mask(window.length / kBlockSize);
+  for (uint32_t position = 0; position < window.length;) {
+    const ByteRange range{window.offset + position, window.length - position};
+    const auto descriptors = start_with_future(*loop_, query_block_status(*client_, range)).get();
+    ECVOL_RETURN_IF_ERROR(describe_error(descriptors.status(), range));
+    for (const nbd::BlockDescriptor& descriptor : *descriptors) {
+      const uint32_t end = position + std::min<uint32_t>(descriptor.length, window.length - position);
+      if (is_bitmap_ ? (descriptor.state & nbd::kStateDirty) != 0 : (descriptor.state & nbd::kStateZero) == 0)
+        std::fill(mask.begin() + position / kBlockSize, mask.begin() + divide_rounding_up(end, kBlockSize), true);
+      position = end;
+    }
+  }
+  return mask;
+}
+
+Task<Status> ExportClient::copy_range(const ExportClient& source, ByteRange range, uint64_t& written_size) const {
+  std::vector<uint8_t> content(range.length);
+  ECVOL_CO_RETURN_IF_ERROR(co_await source.run_request(NbdCommand::kRead, range, content.data()));
+  if (is_all_zero(content)) co_return co_await run_request(NbdCommand::kWriteZeroes, range);
+  written_size += range.length;
+  co_return co_await run_request(NbdCommand::kWrite, range, content.data());
+}
+
+Result<uint64_t> ExportClient::copy_blocks(const ExportClient& source, ByteRange window,
+                                           const BlockMask& selected) const {
+  const Result<BlockMask> allocated = source.read_mask(window);
+  ECVOL_RETURN_IF_ERROR(allocated.status());
+  // One at a time, because a volume runs its long trims one after another.
+  for (const ByteRange hole :
+       list_ranges(window, window.length, [&](size_t index) { return selected[index] && !(*allocated)[index]; }))
+    ECVOL_RETURN_IF_ERROR(start_with_future(*loop_, run_request(NbdCommand::kWriteZeroes, hole)).get());
+  uint64_t written_size = 0;
+  const std::vector<ByteRange> ranges =
+      list_ranges(window, kMaxTransferSize, [&](size_t index) { return selected[index] && (*allocated)[index]; });
+  ECVOL_RETURN_IF_ERROR(
+      process_ranges(*loop_, ranges, [&](ByteRange range) { return copy_range(source, range, written_size); }));
+  return written_size;
+}
+
+Task<Status> ExportClient::compare_range(const ExportClient& other, ByteRange range,
+                                         std::optional<uint64_t>& offset) const {
+  std::vector<uint8_t> content(range.length);
+  std::vector<uint8_t> other_content(range.length);
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_request(NbdCommand::kRead, range, content.data()));
+  ECVOL_CO_RETURN_IF_ERROR(co_await other.run_request(NbdCommand::kRead, range, other_content.data()));
+  if (content == other_content) co_return Status();
+  const size_t index = std::ranges::mismatch(content, other_content).in1 - content.begin();
+  offset = std::min(offset.value_or(UINT64_MAX), range.offset + index / kBlockSize * kBlockSize);
+  co_return Status();
+}
+
+Result<std::optional<uint64_t>> ExportClient::find_difference(const ExportClient& other, ByteRange window,
+                                                              const BlockMask& selected) const {
+  const Result<BlockMask> allocated = read_mask(window);
+  ECVOL_RETURN_IF_ERROR(allocated.status());
+  const Result<BlockMask> other_allocated = other.read_mask(window);
+  ECVOL_RETURN_IF_ERROR(other_allocated.status());
+  const std::vector<ByteRange> ranges = list_ranges(window, kMaxTransferSize, [&](size_t index) {
+    return selected[index] && ((*allocated)[index] || (*other_allocated)[index]);
+  });
+  std::optional<uint64_t> offset;
+  ECVOL_RETURN_IF_ERROR(
+      process_ranges(*loop_, ranges, [&](ByteRange range) { return compare_range(other, range, offset); }));
+  return offset;
+}
+
+}  // namespace ecvol

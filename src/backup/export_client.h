@@ -1,0 +1,45 @@
+// Blocking access to NBD exports for a send: their block status, and copies and comparisons of selected blocks.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "nbd/client.h"
+
+namespace ecvol {
+
+// One flag for each 4 KiB block of a window.
+using BlockMask = std::vector<bool>;
+
+// Its methods block, and must not be called on `loop`.
+class ExportClient {
+ public:
+  // With a `bitmap_name`, read_mask() returns that bitmap.
+  static Result<ExportClient> connect(EventLoop& loop, const HostPort& address, const std::string& export_name,
+                                      const std::string& bitmap_name = {});
+
+  // The allocated or dirty blocks of `window`, which is aligned to blocks.
+  Result<BlockMask> read_mask(ByteRange window) const;
+  // Makes the `selected` blocks equal to those of `source`. Returns the size of the data written, without zeros.
+  Result<uint64_t> copy_blocks(const ExportClient& source, ByteRange window, const BlockMask& selected) const;
+  // The offset of a `selected` block that differs from that of `other`, if there is one.
+  Result<std::optional<uint64_t>> find_difference(const ExportClient& other, ByteRange window,
+                                                  const BlockMask& selected) const;
+
+ private:
+  ExportClient(EventLoop& loop, std::string name, bool is_bitmap, std::shared_ptr<NbdClient> client)
+      : loop_(&loop), name_(std::move(name)), is_bitmap_(is_bitmap), client_(std::move(client)) {}
+
+  Task<Status> run_request(NbdCommand command, ByteRange range, const void* buffer = nullptr) const;
+  Task<Status> copy_range(const ExportClient& source, ByteRange range, uint64_t& written_size) const;
+  Task<Status> compare_range(const ExportClient& other, ByteRange range, std::optional<uint64_t>& offset) const;
+  Status describe_error(const Status& status, ByteRange range) const;
+
+  EventLoop* loop_;
+  std::string name_;
+  bool is_bitmap_;
+  std::shared_ptr<NbdClient> client_;
+};
+
+}  // namespace ecvol
