@@ -297,8 +297,9 @@ class SnapshotSender {
       }));
       ECVOL_RETURN_IF_ERROR(delete_pending_snapshot());
     }
-    const Result<ExportClient> writer = open_export(
-        target_, target_volume_, format_export_name({.name = target_volume_.at("name"), .identity = target_volume_.at("identity")}));
+    const Result<ExportClient> writer =
+        open_export(target_, target_volume_,
+                    format_export_name({.name = target_volume_.at("name"), .identity = target_volume_.at("identity")}));
     ECVOL_RETURN_IF_ERROR(writer.status());
     return process_windows(progress_.offset, get_size(), /*stores_progress=*/true, [&](ByteRange window) -> Status {
       const Result<BlockMask> mask =

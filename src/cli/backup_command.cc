@@ -33,7 +33,8 @@ void add_transfer_options(CLI::App& command, TransferOptions& options) {
 
 // --timeout limits the whole command, and not each request.
 std::pair<SendEndpoint, SendEndpoint> prepare_transfer(CommandContext& context, TransferOptions& options) {
-  if (context.timeout) options.backup.send.deadline = std::chrono::steady_clock::now() + *std::exchange(context.timeout, std::nullopt);
+  if (context.timeout)
+    options.backup.send.deadline = std::chrono::steady_clock::now() + *std::exchange(context.timeout, std::nullopt);
   const SendEndpoint source{context.make_client(), options.source_address};
   if (options.target_socket.empty())
     return {source, {source.admin, options.target_address ? options.target_address : options.source_address}};
@@ -99,7 +100,8 @@ void add_backup_commands(CLI::App& group, CommandContext& context) {
                                         "ecvol snapshot backup --all --to /run/ecvol/vault.sock --keep 14"},
                                        [&context, options] { return run_backup_command(context, *options); });
   CLI::Option* const volumes = backup.add_option("VOLUME", options->backup.volumes, "They form one group");
-  CLI::Option* const all = backup.add_flag("--all")->description("Every volume that is not a template")->excludes(volumes);
+  CLI::Option* const all =
+      backup.add_flag("--all")->description("Every volume that is not a template")->excludes(volumes);
   backup.parse_complete_callback([=] {
     if (volumes->empty() && all->empty()) throw CLI::RequiredError("VOLUME or --all");
   });

@@ -286,7 +286,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   struct RollbackWindow {
     VolumeBlockRange blocks;
     std::vector<std::optional<UndoKind>> first_keys{};  // For each of `blocks`, from the snapshot's log on.
-    uint64_t unsaved_count = 0;                       // Of those with a key, but none in the newest log.
+    uint64_t unsaved_count = 0;                         // Of those with a key, but none in the newest log.
   };
   Task<Status> wait_for_all_keys();
   Task<Result<RollbackWindow>> find_rollback_blocks(uint32_t log_id, uint64_t first_block, bool accepts_data_loss);
