@@ -17,7 +17,8 @@ struct TransferOptions {
 };
 
 void add_transfer_options(CLI::App& command, TransferOptions& options) {
-  command.add_option("--to", options.target_socket, "The admin socket of the target's set (default: this set)")
+  command
+      .add_option("--to", options.target_socket, "The target's admin socket or https://HOST:PORT (default: this set)")
       ->type_name("SOCKET");
   const auto add_address_option = [&](const char* name, std::optional<HostPort>& address, const char* side) {
     add_parsed_option(
@@ -38,7 +39,9 @@ std::pair<SendEndpoint, SendEndpoint> prepare_transfer(CommandContext& context, 
   const SendEndpoint source{context.make_client(), options.source_address};
   if (options.target_socket.empty())
     return {source, {source.admin, options.target_address ? options.target_address : options.source_address}};
-  return {source, {AdminClient(options.target_socket), options.target_address}};
+  return {source,
+          {AdminClient(options.target_socket, kDefaultAdminTimeout, context.credentials_directory),
+           options.target_address}};
 }
 
 std::string format_send_report(const std::string& name, const SendReport& report) {
@@ -106,7 +109,7 @@ void add_backup_commands(CLI::App& group, CommandContext& context) {
     if (volumes->empty() && all->empty()) throw CLI::RequiredError("VOLUME or --all");
   });
   add_transfer_options(backup, *options);
-  backup.get_option("--to")->description("The admin socket of the target's set")->required();
+  backup.get_option("--to")->description("The target's admin socket or https://HOST:PORT")->required();
   backup.add_option("--keep", options->backup.keep_count, "The number of backups of each volume")
       ->check(CLI::Range(uint32_t{1}, kMaxBackupCount))
       ->capture_default_str();
