@@ -97,10 +97,10 @@ def test_guest_keeps_its_data(start_cluster, work_directory):
         wait_until(lambda: console.run_command("blockdev --getsize64 /dev/vd?").split() == expected_sizes, "the sizes")
         console.run_command("echo grown | dd of=/dev/vda bs=4096 seek=700000 conv=sync,fsync status=none")
         console.run_command("echo saved >/markers && sync")
-        host.run_section("Back up a running guest")
-        host.run_section("Incremental backups")
+        host.run_section("Back up to another set")
+        host.run_section("Restore a backup")
         # After `sync`, an inode may be only in the ext4 journal, which debugfs does not replay.
-        host.run_commands("qemu-img convert -O raw vm1-monday/vda.qcow2 backup.img && "
+        host.run_commands('qemu-img convert -f raw -O raw "$(get_uri restored)" backup.img && '
                           "dd if=backup.img of=partition.img bs=1M skip=1 conv=sparse && "
                           "e2fsck -p -E journal_only partition.img && e2fsck -fn partition.img")
         assert host.run_commands("debugfs -R 'cat /markers' partition.img 2>/dev/null") == "saved"

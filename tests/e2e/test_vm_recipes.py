@@ -213,53 +213,27 @@ def test_guest_with_a_manual_attachment_migrates_to_the_agent(clusters, hosts, w
     assert [entry["host"] for entry in run_json(cluster, "volume", "show", "old")["attachments"]] == ["host2"]
 
 
-def test_backup_holds_every_disk(host):
+def test_guest_is_rolled_back_to_its_snapshot(host):
     write_disks(host, 1)
-    host.run_commands(SECTIONS["Back up a running guest"].replace("monday vda", "monday 'vda vdb vdc'"))
+    host.run_commands(SECTIONS["Take a snapshot"].replace(" data ", " data private "))
     write_disks(host, 2)
-    assert host.try_commands(SECTIONS["Back up a running guest"]).returncode != 0
-    for target in VOLUMES:
-        assert read_image(host, f"vm1-monday/{target}.qcow2").rstrip(b"\0")[:MIB] == b"\1" * MIB
+    host.run_section("Read a snapshot")
+    assert read_image(host, "copy.qcow2").rstrip(b"\0") == b"\1" * MIB
+    assert "attached" in host.try_commands(SECTIONS["Roll back"]).stdout
+    host.run_commands("virsh destroy vm1")
+    host.run_section("Roll back")
+    host.run_section("Delete a snapshot")
+    host.run_commands("virsh start vm1")
+    verify_disks(host, 1)
 
 
-@pytest.mark.parametrize("fault", ["false", "destroy_guest", "'command virsh domjobabort vm1 || true'"])
-def test_backup_is_complete_or_has_no_name(clusters, host, work_directory, fault):
-    host.run_commands("back_up_changes full0 vdb")
-    # The job then outlasts the commands that start it.
-    clusters[0].run_admin("volume", "set", "data", "--max-bandwidth", "8MiB")
-    earlier_name = "full0"
-    for step_index in itertools.count():
-        assert send_request(host, "vdb", f"write -P {step_index + 1} 0 12M")
-        name = f"next{step_index}"
-        is_successful, has_fault = run_with_fault(host, f"back_up_changes {name} vdb {earlier_name}", step_index, fault)
-        assert (work_directory / name).exists() == is_successful
-        if is_successful:
-            assert read_image(host, f"{name}/vdb.qcow2").rstrip(b"\0") == bytes([step_index + 1]) * 12 * MIB
-        if not has_fault:
-            assert is_successful
-            break
-        host.try_commands("virsh domjobabort vm1")
-        if host.get_guest_state() != "running":
-            earlier_name = f"full{step_index + 1}"
-            host.run_commands(f"virsh start vm1 && back_up_changes {earlier_name} vdb")
-
-
-def test_snapshots_and_backups(host):
-    assert send_request(host, "vdb", "write -P 1 0 4M")
-    host.run_section("Snapshots")
-    host.run_commands("back_up_changes data-monday vdb")
-    assert send_request(host, "vdb", "write -P 2 0 1M") and send_request(host, "vdb", "write -z -u 3M 1M")
-    host.run_commands("back_up_changes data-tuesday vdb data-monday")
-    assert (host.directory.parent / "data-tuesday/vdb.qcow2").stat().st_size < 3 * MIB
+def test_incremental_backup_of_a_running_guest_is_restored(host):
+    assert send_request(host, "vda", "write -P 1 0 4M")
+    host.run_section("Back up to another set")
+    assert send_request(host, "vda", "write -P 2 0 1M") and send_request(host, "vda", "write -z -u 3M 1M")
+    assert "copied 1.00 MiB" in host.run_section("Back up to another set")
     host.run_section("Restore a backup")
     assert read_image(host, '-f raw "$(get_uri restored)"').rstrip(b"\0") == b"\2" * MIB + b"\1" * 2 * MIB
-
-    # QEMU stores the image's metadata and bitmaps when it ends.
-    host.run_commands("virsh destroy vm1 --graceful")
-    host.run_section("Revert to a snapshot")
-    host.run_commands("virsh start vm1")
-    assert host.try_commands("back_up_changes data-wednesday vdb data-tuesday").returncode != 0
-    assert send_request(host, "vdb", "read -P 1 0 4M")
 
 
 def test_clone_is_flattened_under_its_guest_and_clones_survive_an_adoption(clusters, host, work_directory):

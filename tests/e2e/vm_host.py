@@ -1,4 +1,4 @@
-"""VM hosts on one machine, which run the commands of docs/vm-hosts.md, clones.md and images.md. They need root.
+"""VM hosts on one machine, which run the commands of the pages in PAGE_NAMES. They need root.
 
 Each is a libvirt session daemon in a mount namespace, where its agents and the shipped hook have their installed paths.
 """
@@ -17,6 +17,7 @@ from urllib.parse import urlsplit
 from agent import AGENT, Agent, format_controller_arguments
 from harness import BIN_DIRECTORY, REPOSITORY, Cluster, check_logs, run_program, wait_until
 
+PAGE_NAMES = ("vm-hosts.md", "snapshots.md", "backups.md", "clones.md", "images.md")
 DOMAIN = """<domain type='qemu'>
   <name>vm1</name>
   <uuid>{uuid}</uuid>
@@ -30,7 +31,7 @@ DOMAIN = """<domain type='qemu'>
 
 def read_sections() -> dict[str, str]:
     """Returns the commands of those pages by heading."""
-    text = "".join((REPOSITORY / "docs" / name).read_text() for name in ("vm-hosts.md", "clones.md", "images.md"))
+    text = "".join((REPOSITORY / "docs" / name).read_text() for name in PAGE_NAMES)
     parts = re.split(r"^## (.*)\n", text, flags=re.MULTILINE)
     return {heading: "".join(re.findall(r"```sh\n(.*?)```", body, re.DOTALL))
             for heading, body in zip(parts[1::2], parts[2::2])}
