@@ -1,5 +1,6 @@
 """A Linux guest under libvirt checks its disks through faults and the guide's recipes. Run through scripts/test-vm."""
 
+import json
 import os
 import re
 import signal
@@ -104,6 +105,10 @@ def test_guest_keeps_its_data(start_cluster, work_directory):
                           "dd if=backup.img of=partition.img bs=1M skip=1 conv=sparse && "
                           "e2fsck -p -E journal_only partition.img && e2fsck -fn partition.img")
         assert host.run_commands("debugfs -R 'cat /markers' partition.img 2>/dev/null") == "saved"
+        # The move below takes this name in the other set, and deletes the old volume.
+        other_cluster.run_admin("volume", "delete", "vm1-root", "--with-snapshots")
+        [bookmark] = json.loads(host.run_commands("ecvol snapshot list vm1-root --json"))
+        host.run_commands(f"ecvol snapshot delete --group {bookmark['name']}")
 
         host.run_commands(f"""({SECTIONS["Migrate a running guest"].replace("--live", "--live --bandwidth 1")}) &
             until [[ $(virsh domjobinfo vm1) == *"Data processed"* ]]; do sleep 0.1; done
