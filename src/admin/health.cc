@@ -312,7 +312,8 @@ HealthReport assess_health(const SetStatus& status) {
     report.code = "CATALOG_DAMAGED";
     report.severity = EventSeverity::kCritical;
     report.action =
-        "Reconnect every absent member and restart the controller. If the damage remains, give up the damaged parts";
+        "Reconnect every absent member and restart the controller. If the damage remains, give up the damaged parts "
+        "and all snapshots";
     report.command_arguments = "catalog restore --accept-data-loss";
   }
   return report;

@@ -24,14 +24,29 @@ class BackupRotation {
     const absl::Time time = absl::FromUnixSeconds(absl::ToUnixSeconds(absl::Now()) + 1);
     absl::SleepFor(time - absl::Now());
     const std::string name = options_.label + "-" + absl::FormatTime(kTimeFormat, time, absl::UTCTimeZone());
-    ECVOL_RETURN_IF_ERROR(
-        source_.admin.send_request("snapshot/create", {{"name", name}, {"volumes", absl::StrJoin(*volumes, ",")}})
-            .status());
+    ECVOL_RETURN_IF_ERROR(create_group(name, *volumes));
     for (const std::string& volume : *volumes) send_unsent_snapshots(volume);
     return {};
   }
 
  private:
+  // Removes the volumes that refuse the snapshot, so that the others get their backups.
+  Status create_group(const std::string& name, std::vector<std::string>& volumes) const {
+    const auto is_refused = [&](const std::string& volume) {
+      const Status status =
+          source_.admin.send_request("snapshot/check", {{"name", name}, {"volumes", volume}}).status();
+      if (!status.ok()) handler_(volume, status);
+      return !status.ok();
+    };
+    while (!volumes.empty()) {
+      const Status status =
+          source_.admin.send_request("snapshot/create", {{"name", name}, {"volumes", absl::StrJoin(volumes, ",")}})
+              .status();
+      if (status.ok() || std::erase_if(volumes, is_refused) == 0) return status;
+    }
+    return {};
+  }
+
   Result<std::vector<std::string>> list_volumes() const {
     if (!options_.volumes.empty()) return options_.volumes;
     const Result<Json> volumes = source_.admin.send_request("volume/list");

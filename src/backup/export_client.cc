@@ -100,6 +100,7 @@ Task<Status> ExportClient::copy_range(const ExportClient& source, ByteRange rang
 
 Result<uint64_t> ExportClient::copy_blocks(const ExportClient& source, ByteRange window,
                                            const BlockMask& selected) const {
+  if (selected == BlockMask(selected.size())) return 0;
   const Result<BlockMask> allocated = source.read_mask(window);
   ECVOL_RETURN_IF_ERROR(allocated.status());
   // One at a time, because a volume runs its long trims one after another.
@@ -128,6 +129,7 @@ Task<Status> ExportClient::compare_range(const ExportClient& other, ByteRange ra
 
 Result<std::optional<uint64_t>> ExportClient::find_difference(const ExportClient& other, ByteRange window,
                                                               const BlockMask& selected) const {
+  if (selected == BlockMask(selected.size())) return std::nullopt;
   const Result<BlockMask> allocated = read_mask(window);
   ECVOL_RETURN_IF_ERROR(allocated.status());
   const Result<BlockMask> other_allocated = other.read_mask(window);

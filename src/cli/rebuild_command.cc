@@ -123,7 +123,7 @@ void add_rebuild_commands(CLI::App& app, CommandContext& context) {
       [](const Json&) { return "The recovery continues without what was lost. Run a scrub afterwards."; })
       .add_flag_callback(
           "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },
-          "Give up the losses that `ecvol status` names, which may undo writes")
+          "Give up the losses that `ecvol status` names, which may undo writes and expire all snapshots")
       ->required();
 }
 

@@ -304,7 +304,7 @@ void add_catalog_commands(CLI::App& app, CommandContext& context) {
       })
       .add_flag_callback(
           "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },
-          "Ranges whose extent is unknown read as zeros afterwards")
+          "Ranges whose extent is unknown read as zeros afterwards, and all snapshots expire")
       ->required();
 }
 

@@ -172,6 +172,12 @@ void AdminApi::add_snapshot_operations() {
     if (snapshots.ok()) record_request(arguments);
     return snapshots;
   };
+  operations_["snapshot/check"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const std::vector<std::string> volumes = absl::StrSplit(arguments.read_value<std::string>("volumes"), ',');
+    ECVOL_RETURN_IF_ERROR(
+        run_task(arguments, controller_.check_snapshot_creation(arguments.read_value<std::string>("name"), volumes)));
+    return Json{{"is_successful", true}};
+  };
   operations_["snapshot/list"] = [this](RequestArguments& arguments) {
     std::optional<std::string> volume_name;
     if (arguments.has_value("volume")) volume_name = arguments.read_value<std::string>("volume");

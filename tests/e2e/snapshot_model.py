@@ -6,7 +6,8 @@ from contextlib import contextmanager
 
 import nbd
 
-from harness import MIB
+from daemon_support import run_json
+from harness import MIB, wait_until
 
 BLOCK_SIZE = 4096
 
@@ -45,6 +46,31 @@ def list_differing_blocks(left, right):
 
 def check_export(uri, expected_content):
     assert list_differing_blocks(read_export(uri), expected_content) == [], uri
+
+
+def write_random(uri, offset, length, content):
+    """Also applies the write to `content`."""
+    content[offset:offset + length] = random.randbytes(length)
+    with open_export(uri) as handle:
+        for start in range(offset, offset + length, 4 * MIB):
+            handle.pwrite(content[start:min(start + 4 * MIB, offset + length)], start)
+
+
+def create_filled_volume(cluster, name, size, filled_size=None):
+    """Returns the volume's URI and its content."""
+    uri, content = cluster.create_volume(name, size), bytearray(size)
+    write_random(uri, 0, filled_size or size, content)
+    return uri, content
+
+
+def list_states(cluster, *arguments):
+    return {f"{entry['volume']}/{entry['name']}": entry["state"]
+            for entry in run_json(cluster, "snapshot", "list", *arguments)}
+
+
+def restart_controller(cluster):
+    cluster.run_verb("restart", "controller0")
+    wait_until(lambda: cluster.get_status()["state"] in ("healthy", "degraded", "rebuilding"), "the recovery")
 
 
 class ChainWriter(threading.Thread):

@@ -10,8 +10,7 @@ import pytest
 from client_support import set_disk_latency
 from daemon_support import run_json
 from harness import BIN_DIRECTORY, MIB, REPOSITORY, run_program, wait_until
-from snapshot_model import check_export, open_export
-from test_snapshots import create_filled_volume, list_states, restart_controller, write_random
+from snapshot_model import check_export, create_filled_volume, list_states, open_export, restart_controller, write_random
 
 # A send stores its progress between windows of this size.
 WINDOW_SIZE = 256 * MIB
@@ -168,6 +167,15 @@ def test_backup_unit_keeps_the_last_backups_and_continues_after_a_failure(cluste
         check_export(f"{vault.uri}/a.{name}", volumes[name.split("/")[0]][1])
 
 
+def test_volume_that_refuses_a_snapshot_stops_no_other_backup(cluster, vault):
+    for name in ("db", "web"):
+        cluster.create_volume(name, MIB)
+    for letter in "abcdefghijklmnopqrstuvwxyz":
+        cluster.run_admin("snapshot", "create", letter * (128 if letter < "n" else 1), "db", expected_status=None)
+    reports = run_json(cluster, "snapshot", "backup", "--all", "--to", vault.socket, expected_status=1)
+    assert "limit" in reports[0]["error"]["message"] and list(list_states(vault)) == [reports[1]["name"]]
+
+
 def test_backup_is_a_full_copy_after_its_bookmark_has_expired(cluster, vault):
     uri, content = create_filled_volume(cluster, "db", 4 * MIB)
     cluster.run_admin("snapshot", "backup", "db", "--to", vault.socket)
@@ -215,7 +223,7 @@ def test_interrupted_rollback_keeps_its_group_closed_until_it_is_repeated(cluste
     for uri, content in volumes.values():
         write_random(uri, 0, 32 * MIB, bytearray(content))
     wait_until(lambda: cluster.get_status()["destage_backlog_bytes"] == 0, "an empty destage backlog")
-    set_disk_latency(cluster, "100ms")
+    set_disk_latency(cluster, "50ms")
     command = [BIN_DIRECTORY / "ecvol", "--socket", cluster.socket, "snapshot", "rollback", "--group", "first"]
     with subprocess.Popen(command) as process:
         wait_until(lambda: run_json(cluster, "volume", "show", "web")["rollback"], "the start of the rollback")

@@ -1,7 +1,6 @@
 """Snapshots, through the command line, the agent and NBD clients."""
 
 import json
-import random
 import re
 
 import nbd
@@ -10,34 +9,10 @@ import pytest
 from daemon_support import fetch_url, list_event_types, run_json
 from format_reader import SetReader, read_superblock
 from harness import MIB, run_ecvol, run_program, wait_until
-from snapshot_model import check_export, open_export, read_content, read_export, run_writers
+from snapshot_model import (check_export, create_filled_volume, list_states, open_export, read_content, read_export,
+                            restart_controller, run_writers, write_random)
 from stored_set import MEMBER_COUNT, load_images, read_images, start_on_images
 from stored_snapshot_set import STORED_SUFFIX, get_expected_volumes
-
-
-def write_random(uri, offset, length, content):
-    """Also applies the write to `content`."""
-    content[offset:offset + length] = random.randbytes(length)
-    with open_export(uri) as handle:
-        for start in range(offset, offset + length, 4 * MIB):
-            handle.pwrite(content[start:min(start + 4 * MIB, offset + length)], start)
-
-
-def create_filled_volume(cluster, name, size, filled_size=None):
-    """Returns the volume's URI and its content."""
-    uri, content = cluster.create_volume(name, size), bytearray(size)
-    write_random(uri, 0, filled_size or size, content)
-    return uri, content
-
-
-def list_states(cluster, *arguments):
-    return {f"{entry['volume']}/{entry['name']}": entry["state"]
-            for entry in run_json(cluster, "snapshot", "list", *arguments)}
-
-
-def restart_controller(cluster):
-    cluster.run_verb("restart", "controller0")
-    wait_until(lambda: cluster.get_status()["state"] in ("healthy", "degraded", "rebuilding"), "the recovery")
 
 
 def wait_for_free_bytes(cluster, free_bytes):

@@ -1,4 +1,4 @@
-// Bookmarks, the changes between snapshots, and rollback (N16 to N18), against a model of the volume's bytes.
+// Bookmarks, the changes between snapshots, and rollback (N14 to N16), against a model of the volume's bytes.
 #include "simulator/snapshot_set.h"
 
 namespace ecvol::simulator {
@@ -182,15 +182,15 @@ TEST(RollbackTest, RefusesAnOpenVolumeAndOneThatIsOpenedDuringThePreparation) {
   EXPECT_TRUE(set.read_content() == set.content);
 }
 
-TEST(RollbackTest, SecondCallIsRefusedWhileTheFirstWrites) {
+TEST(RollbackTest, SecondCallWaitsUntilTheFirstHasEnded) {
   RollbackSet set;
   set.take_snapshot("a");
   set.write_range(0, 64);
   set.interrupt_rollback("a");
-  set.set_delay_function([](const OperationInfo&) { return 5ms; });
+  set.set_delay_function([](const OperationInfo&) { return 2ms; });
   const SnapshotSet::PendingStatus result = set.start_operation(set.roll_back("a"));
   set.run_for(2ms);
-  expect_error(set.call(set.roll_back("a")), ErrorCode::kFailedPrecondition, "another command");
+  expect_error(set.call(set.roll_back("a", {.is_continuation = true})), ErrorCode::kFailedPrecondition, "finished");
   EXPECT_TRUE(set.wait_for_status(result).ok());
 }
 

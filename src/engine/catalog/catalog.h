@@ -69,6 +69,7 @@ class Catalog {
   Task<Status> clone_volume(std::string template_name, std::vector<std::string> names, VolumeAttributes attributes);
   Task<Result<uint64_t>> flatten_volume(std::string name);
   Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds);
+  Status check_snapshot_creation(const std::string& name, const std::vector<std::string>& volume_names);
   Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks);
   Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin);
   Task<Result<uint64_t>> roll_back_volumes(std::string name, std::vector<std::string> volume_names,
@@ -169,6 +170,10 @@ class Catalog {
   static Status check_snapshot_available(const VolumeEntry& volume, const std::string& name);
   std::vector<SnapshotInfo> describe_snapshots(const Entry& entry) const;
   Result<std::vector<VolumeEntry>> copy_volume_entries(const std::vector<std::string>& names);
+  // wait_for_change(), and copy_volume_entries() once none of the volumes is among `busy_ids`.
+  Task<Result<std::vector<VolumeEntry>>> wait_for_volumes(const std::vector<std::string>& names,
+                                                          const absl::btree_set<uint32_t>& busy_ids,
+                                                          TimePoint deadline);
   Task<Status> commit_snapshots_flag(TimePoint deadline);
   // apply_change() for a change that can fail.
   Task<Status> apply_checked_change(Task<Status> change, TimePoint deadline);
@@ -251,7 +256,8 @@ class Catalog {
   absl::btree_set<std::string> deleted_names_;  // And identities, until the deletion is committed.
   std::map<uint32_t, Entry> entries_;
   std::map<uint32_t, uint32_t> volume_ids_by_log_;
-  absl::btree_set<uint32_t> creating_volume_ids_;  // Each has a snapshot's creation in progress.
+  absl::btree_set<uint32_t> creating_volume_ids_;   // Each has a snapshot's creation in progress.
+  absl::btree_set<uint32_t> restoring_volume_ids_;  // Each has a call of roll_back_volumes() in progress.
   absl::btree_set<uint32_t> free_extents_;
   absl::btree_set<uint32_t> unzeroed_extents_;  // No record names them. zero_extents() runs while there are any.
   std::vector<ExtentRun> system_extents_;

@@ -42,7 +42,7 @@ Task<Status> CatalogStore::load_blocks(TimePoint deadline) {
     co_return make_error(ErrorCode::kUnavailable,
                          "block {} has no checksum, and only one member confirms it or its parity gives another "
                          "version; bring a missing disk back, or use the block although it may be outdated with "
-                         "'ecvol recover --accept-data-loss'",
+                         "'ecvol recover --accept-data-loss', which expires all snapshots",
                          *doubt_.unconfirmed_index);
   }
   if (header_.is_being_restored) {

@@ -1,5 +1,5 @@
 // Rolls volumes back to a snapshot. From the commit of the start to that of the end, also across a crash, the volume
-// cannot be opened, and its snapshot is neither deleted nor expires (N16).
+// cannot be opened, and its snapshot is neither deleted nor expires (N14).
 #include <algorithm>
 
 #include "base/units.h"
@@ -86,11 +86,17 @@ Task<Status> Catalog::finish_rollbacks(std::vector<std::string> identities) {
 
 Task<Result<uint64_t>> Catalog::roll_back_volumes(std::string name, std::vector<std::string> volume_names,
                                                   RollbackOptions options) {
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, context_.get_io_deadline()));
-  Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(volume_names);
+  // A second call must not write after the first has opened the volume.
+  Result<std::vector<VolumeEntry>> volumes =
+      co_await wait_for_volumes(volume_names, restoring_volume_ids_, context_.get_io_deadline());
   if (!volumes.ok()) co_return volumes.status();
+  for (const VolumeEntry& volume : *volumes) restoring_volume_ids_.insert(volume.id);
+  const absl::Cleanup end_call = [&] {
+    for (const VolumeEntry& volume : *volumes) restoring_volume_ids_.erase(volume.id);
+    changed_.notify_all();
+  };
   std::vector<VolumeEntry> unstarted_volumes;
-  std::vector<std::pair<std::string, uint32_t>> rollbacks;  // The identity, and the snapshot's id.
+  std::vector<std::string> identities;
   for (VolumeEntry& volume : *volumes) {
     ECVOL_CO_RETURN_IF_ERROR(check_snapshot_available(volume, name));
     const uint32_t snapshot_id = volume.snapshots.find_snapshot(name)->id;
@@ -100,28 +106,21 @@ Task<Result<uint64_t>> Catalog::roll_back_volumes(std::string name, std::vector<
                            "another command has finished or replaced the rollback of {}", quote_name(volume.name));
     }
     if (!is_started) unstarted_volumes.push_back(volume);
-    rollbacks.emplace_back(get_identity(volume), snapshot_id);
+    identities.push_back(get_identity(volume));
   }
   if (!unstarted_volumes.empty())
     ECVOL_CO_RETURN_IF_ERROR(co_await start_rollbacks(std::move(unstarted_volumes), options.accepts_data_loss));
 
-  // Counting as a handle keeps the entries, and keeps a second call from writing after this one has opened them.
+  // Counting as a handle keeps the volumes from being deleted.
   std::vector<Entry*> entries;
   const absl::Cleanup release_entries = [&] {
     for (Entry* const entry : entries) --*entry->open_count;
   };
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, context_.get_io_deadline()));
-  std::vector<std::string> identities;
-  for (const auto& [identity, snapshot_id] : rollbacks) {
+  for (const std::string& identity : identities) {
     const Result<Entry*> entry = find_entry(identity);
     if (!entry.ok()) co_return entry.status();
-    if (*(*entry)->open_count != 0 || (*entry)->volume.rollback.snapshot_id != snapshot_id) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "another command is rolling volume {} back",
-                           quote_name((*entry)->volume.name));
-    }
     ++*entries.emplace_back(*entry)->open_count;
-    ++(*entry)->open_serial;
-    identities.push_back(identity);
   }
   const TimePoint end_time = get_time() + context_.options.io_timeout / 4;
   uint64_t remaining_size = 0;
@@ -129,8 +128,8 @@ Task<Result<uint64_t>> Catalog::roll_back_volumes(std::string name, std::vector<
     VolumeState& state = *entries[index]->state;
     Result<uint64_t> size = state.get_size();
     if (remaining_size == 0) {
-      size = co_await run_on(state.get_executor(),
-                             state.restore_blocks(rollbacks[index].second, options.accepts_data_loss, end_time));
+      size = co_await run_on(state.get_executor(), state.restore_blocks((*volumes)[index].rollback.snapshot_id,
+                                                                        options.accepts_data_loss, end_time));
     }
     if (!size.ok()) co_return size.status();
     remaining_size += *size;

@@ -200,20 +200,32 @@ Task<Status> Catalog::name_received_snapshot(std::string volume_name, uint64_t n
   co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
 }
 
+Task<Result<std::vector<VolumeEntry>>> Catalog::wait_for_volumes(const std::vector<std::string>& names,
+                                                                 const absl::btree_set<uint32_t>& busy_ids,
+                                                                 TimePoint deadline) {
+  const auto is_busy = [&](const VolumeEntry& volume) { return busy_ids.contains(volume.id); };
+  while (true) {
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
+    Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(names);
+    if (!volumes.ok() || std::ranges::none_of(*volumes, is_busy)) co_return volumes;
+    const auto has_changed = [&, ticket = changed_.get_ticket()] { return changed_.get_ticket() != ticket; };
+    if (get_time() >= deadline || !co_await array_.sessions.wait_for_command(changed_, has_changed, deadline))
+      co_return context_.make_wait_error("an earlier snapshot or rollback of a volume");
+  }
+}
+
+Status Catalog::check_snapshot_creation(const std::string& name, const std::vector<std::string>& volume_names) {
+  ECVOL_RETURN_IF_ERROR(check_name(name, "snapshot"));
+  Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(volume_names);
+  return volumes.ok() ? add_pending_snapshots(*volumes, name, UINT32_MAX) : volumes.status();
+}
+
 Task<Status> Catalog::create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(name, "snapshot"));
   const TimePoint deadline = context_.get_io_deadline();
-  const auto is_creating = [this](const VolumeEntry& volume) { return creating_volume_ids_.contains(volume.id); };
   while (true) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
-    Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(volume_names);
+    Result<std::vector<VolumeEntry>> volumes = co_await wait_for_volumes(volume_names, creating_volume_ids_, deadline);
     if (!volumes.ok()) co_return volumes.status();
-    if (std::ranges::any_of(*volumes, is_creating)) {
-      const auto has_changed = [&, ticket = changed_.get_ticket()] { return changed_.get_ticket() != ticket; };
-      if (get_time() >= deadline || !co_await array_.sessions.wait_for_command(changed_, has_changed, deadline))
-        co_return context_.make_wait_error("an earlier snapshot of a volume");
-      continue;
-    }
     ECVOL_CO_RETURN_IF_ERROR(add_pending_snapshots(*volumes, name, unix_seconds));
     if (has_snapshots_flag_)
       co_return co_await apply_checked_change(run_creation(*std::move(volumes), deadline), deadline);

@@ -41,7 +41,7 @@ struct SnapshotEntry {
   uint64_t origin = 0;
 };
 
-// A rollback in progress (N16).
+// A rollback in progress (N14).
 struct StoredRollback {
   bool operator==(const StoredRollback&) const = default;
   static void visit_fields(auto& self, auto& archive) { archive(self.snapshot_id, self.reserve_extent_count); }

@@ -371,6 +371,10 @@ Task<Result<T>> make_ready_task(Result<T> result) {
   co_return result;
 }
 
+Task<Status> make_ready_task(Status status) {
+  co_return status;
+}
+
 Task<Result<std::vector<BadBlock>>> list_failing_blocks(ActivePointer active, size_t max_count) {
   const Layout& layout = active->get_context().layout;
   std::vector<BadBlock> blocks;
@@ -527,6 +531,12 @@ Task<Status> Controller::create_snapshots(std::string name, std::vector<std::str
                                           uint64_t unix_seconds) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return active->get_catalog().create_snapshots(name, volume_names, unix_seconds);
+  });
+}
+
+Task<Status> Controller::check_snapshot_creation(std::string name, std::vector<std::string> volume_names) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return make_ready_task(active->get_catalog().check_snapshot_creation(name, volume_names));
   });
 }
 

@@ -87,6 +87,8 @@ class Controller {
   // Creates the snapshot `name` of all `volume_names` at one point in time, or of none. `name` follows the rules of a
   // volume's name. Fails with kAlreadyExists if one of the volumes lists it, and with kResourceExhausted without space.
   Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds);
+  // Returns the refusal that create_snapshots() would give now.
+  Task<Status> check_snapshot_creation(std::string name, std::vector<std::string> volume_names);
   // Fails with kNotFound, and deletes nothing, unless each volume lists `name`. Open handles fail afterwards. Space is
   // freed once no older snapshot of the volume remains.
   // With `keeps_bookmarks`, the snapshots that are available become bookmarks instead.

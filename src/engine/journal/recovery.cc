@@ -261,7 +261,8 @@ Result<std::vector<FoundRecords::Prefix>> JournalRecovery::select_records(const 
         message += fmt::format("; the previous disk {} of member {} may have fragments", disk.address, member);
     }
     return make_error(ErrorCode::kUnavailable,
-                      "{}; bring a missing disk back, or give the writes up with 'ecvol recover --accept-data-loss'",
+                      "{}; bring a missing disk back, or give the writes and all snapshots up with 'ecvol recover "
+                      "--accept-data-loss'",
                       message);
   }
   for (const std::string& problem : problems) {

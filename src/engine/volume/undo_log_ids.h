@@ -10,7 +10,7 @@ namespace ecvol {
 struct UndoLogIds {
   std::vector<uint32_t> listed;
   std::vector<uint32_t> readable;  // Those whose snapshot is available.
-  // No snapshot reads the logs before it, so their keys need no content (N17).
+  // No snapshot reads the logs before it, so their keys need no content (N15).
   uint32_t first_content_id = UINT32_MAX;
 };
 

@@ -1,5 +1,5 @@
 // Gives each block that has a key since a snapshot its content in that snapshot. These are ordinary writes, so the
-// later snapshots keep their content, and a repetition after a crash changes nothing (N16).
+// later snapshots keep their content, and a repetition after a crash changes nothing (N14).
 #include <algorithm>
 
 #include "engine/volume/volume_state.h"

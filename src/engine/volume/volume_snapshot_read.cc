@@ -158,7 +158,7 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_snapshot_allocation(Sn
   });
 }
 
-// A block has changed if a log between the two has its key. Without a part of those keys, any block may have (N18).
+// A block has changed if a log between the two has its key. Without a part of those keys, any block may have (N16).
 Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotId snapshot, uint32_t earlier_log_id,
                                                                        uint64_t offset, uint64_t length) {
   const TimePoint deadline = context_.get_io_deadline();
