@@ -232,5 +232,71 @@ TEST(RollbackTest, UnreadableBlockOfTheSnapshotNeedsConsent) {
   EXPECT_TRUE(set.read_content() == set.snapshots["a"]);
 }
 
+TEST(CompactionTest, DeletedSnapshotsAfterAnOlderOneTakeNoSpace) {
+  RollbackSet set;
+  set.take_snapshot("old");
+  set.write_range(0, 30);
+  for (int night = 0; night < 12; ++night) {
+    set.take_snapshot(fmt::format("n{}", night));
+    set.write_range(0, 31 + night);
+    if (night != 0)
+      set.require_ok(set.call(set.get_controller().delete_snapshots(fmt::format("n{}", night - 1), {"db"})));
+    set.run_for(200ms);
+  }
+  const VolumeInfo info = set.get_database_info();
+  EXPECT_EQ(info.snapshots.at(0).log_bytes, 3 * SnapshotSet::kExtentSize);
+  set.restart_controller();
+  EXPECT_TRUE(set.read_content("old") == set.snapshots["old"]);
+  EXPECT_EQ(set.list_changed_blocks("old", "n11").size(), 41);
+}
+
+TEST(CompactionTest, BookmarkTakesOnlyTheKeysAndADeletedSnapshotHasNoChanges) {
+  RollbackSet set;
+  set.take_snapshot("a");
+  set.make_bookmark("a");
+  set.take_snapshot("b");
+  set.write_range(0, 60);
+  set.take_snapshot("c");
+  const std::shared_ptr<Volume> handle = set.call(set.get_controller().open_snapshot("db", "c")).value();
+  set.delay_checkpoints(20ms);
+  set.require_ok(set.call(set.get_controller().delete_snapshots("b", {"db"})));
+  EXPECT_TRUE(absl::IsNotFound(set.call(handle->get_changes("b", 0, kBlockSize)).status()));
+  set.wait_until([](const SetStatus& status) { return status.snapshot_bytes == 2 * SnapshotSet::kExtentSize; });
+  EXPECT_EQ(set.list_changed_blocks("a", "c").size(), 60);
+}
+
+TEST(CompactionTest, SnapshotSurvivesACrashAtEveryStep) {
+  for (Duration delay{}; delay < 40ms; delay = delay * 5 / 4 + 200us) {
+    RollbackSet set(1 + delay.count() % 7);
+    set.take_snapshot("a");
+    set.write_range(0, 40);
+    set.take_snapshot("b");
+    set.write_range(0, 60);
+    set.take_snapshot("c");
+    set.require_ok(set.call(set.get_controller().delete_snapshots("b", {"db"})));
+    set.run_for(delay);
+    set.crash_and_discard_caches();
+    set.restart_controller();
+    ASSERT_TRUE(set.read_content("a") == set.snapshots["a"]) << delay.count();
+    set.wait_until([](const SetStatus& status) { return status.snapshot_bytes < 8 * SnapshotSet::kExtentSize; });
+    set.wait_until_freed();
+    ASSERT_TRUE(set.read_content("a") == set.snapshots["a"]) << delay.count();
+  }
+}
+
+TEST(CompactionTest, ReadsAreRightDuringAMergeIntoALogOfAnEarlierTerm) {
+  RollbackSet set;
+  set.create_snapshot(set.volume, "a");
+  VolumeModel& deleted = set.create_snapshot(set.volume, "b");
+  set.require_ok(set.write_blocks(set.volume, 0));
+  set.create_snapshot(set.volume, "c");
+  set.wait_until_destaged();
+  set.restart_controller();
+  set.delay_checkpoints(5ms);
+  set.require_ok(set.delete_snapshot(deleted));
+  for (int count = 0; count < 20; ++count) set.verify_volumes();
+  EXPECT_EQ(set.get_info(set.volume).snapshots.at(0).log_bytes, 2 * SnapshotSet::kExtentSize);
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -185,6 +185,11 @@ class Catalog {
   // Makes all of the pending snapshots available, or none.
   Task<Status> finish_creation(const std::vector<Cut>& cuts, Status cut_status);
 
+  // catalog_compaction.cc.
+  void request_compaction();
+  Task<> compact_undo_logs();
+  Task<> merge_undo_log(uint32_t log_id);
+
   // catalog_rollback.cc.
   static Status check_no_rollback(const VolumeEntry& volume);
   // Commits the rollback of all `volumes`, whose `rollback.snapshot_id` is set, or of none.
@@ -205,6 +210,8 @@ class Catalog {
   Task<> update_undo_logs(Entry& entry);
   // An exclusive change of the volumes' snapshots or reserves. It follows wait_for_change() at once.
   Task<Status> change_snapshot_lists(std::vector<VolumeEntry> volumes);
+  // The same, without a compaction afterwards.
+  Task<Status> commit_snapshot_change(std::vector<VolumeEntry> volumes);
   Task<bool> commit_snapshot_lists(std::vector<VolumeEntry> volumes);
   // The unreserved extents that logs may take beyond their reserves.
   uint64_t count_extents_for_logs() const;
@@ -270,6 +277,8 @@ class Catalog {
   std::vector<std::shared_ptr<AttributeUpdate>> queued_updates_;
   bool is_changing_ = false;
   bool has_outdated_rows_ = false;
+  bool is_compaction_requested_ = false;
+  bool is_compacting_ = false;
   bool has_snapshots_flag_ = false;  // A checkpoint of this term has committed it.
   Notifier changed_;
 };

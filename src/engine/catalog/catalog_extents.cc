@@ -49,6 +49,7 @@ Task<Status> Catalog::load_catalog(TimePoint deadline) {
     load_unowned_extents();
     has_outdated_rows_ = true;
     context_.scope.get_tasks().spawn(store_outdated_rows());
+    request_compaction();
   }
   context_.scope.get_tasks().spawn(rewrite_undecodable_rows());
   context_.scope.get_tasks().spawn(repair_bad_blocks());

@@ -7,6 +7,15 @@
 #include "engine/catalog/volume_name.h"
 
 namespace ecvol {
+namespace {
+
+// A compaction changes neither.
+std::pair<std::vector<uint32_t>, uint32_t> list_visible_ids(const VolumeEntry& volume) {
+  const UndoLogIds ids = volume.snapshots.list_log_ids();
+  return {ids.readable, ids.listed.empty() ? 0 : ids.listed.back()};
+}
+
+}  // namespace
 
 Status Catalog::check_no_rollback(const VolumeEntry& volume) {
   if (!volume.is_rolling_back()) return {};
@@ -44,7 +53,8 @@ Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, bool acc
     if (!found.ok()) co_return found.status();
     const Entry& entry = **found;
     ECVOL_CO_RETURN_IF_ERROR(check_volume(entry));
-    if (entry.open_serial != open_serials[index] || entry.volume.snapshots != volumes[index].snapshots ||
+    if (entry.open_serial != open_serials[index] ||
+        list_visible_ids(entry.volume) != list_visible_ids(volumes[index]) ||
         std::ranges::any_of(entry.volume.attachments, &Attachment::is_active)) {
       co_return make_error(ErrorCode::kFailedPrecondition, "volume {} was used during the preparation of its rollback",
                            quote_name(entry.volume.name));

@@ -135,6 +135,12 @@ Task<bool> Catalog::commit_snapshot_lists(std::vector<VolumeEntry> volumes) {
 }
 
 Task<Status> Catalog::change_snapshot_lists(std::vector<VolumeEntry> volumes) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshot_change(std::move(volumes)));
+  request_compaction();
+  co_return Status{};
+}
+
+Task<Status> Catalog::commit_snapshot_change(std::vector<VolumeEntry> volumes) {
   ECVOL_CHECK(!is_changing_);
   is_changing_ = true;
   const bool is_committed = co_await commit_snapshot_lists(std::move(volumes));
@@ -155,6 +161,8 @@ Task<Result<uint32_t>> Catalog::allocate_log_extent(uint32_t log_id, bool may_ex
     if (context_.scope.is_stopped() || services_.is_closed) co_return absl::AbortedError("the controller is stopping");
     entry = find_log_entry(log_id);
     if (entry == nullptr) co_return absl::ResourceExhaustedError("the snapshot has expired, because the set is full");
+    if (entry->volume.is_rolling_back() && log_id != entry->extents_by_log.rbegin()->first)
+      co_return absl::ResourceExhaustedError("a compaction must not take the space of a rollback");
     const bool has_space = entry->has_unused_reserve() || count_extents_for_logs() != 0;
     if (has_space && !free_extents_.empty()) break;
     // Its reserve suffices, unless a damaged log has made it start another extent early.

@@ -46,6 +46,7 @@ UndoLogIds SnapshotList::list_log_ids() const {
   for (const SnapshotEntry& entry : entries) {
     if (has_log(entry)) ids.listed.push_back(entry.id);
     if (entry.state == SnapshotState::kAvailable) ids.readable.push_back(entry.id);
+    if (entry.state == SnapshotState::kHidden) ids.hidden.push_back(entry.id);
     if (entry.state == SnapshotState::kAvailable || entry.state == SnapshotState::kPending)
       ids.first_content_id = std::min(ids.first_content_id, entry.id);
   }

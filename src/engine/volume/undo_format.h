@@ -38,6 +38,12 @@ struct UndoPosition {
   uint64_t slot_count = 0;
 };
 
+// The extents that suffice for `count` keys with copies. An extent may end with an unused block.
+inline uint64_t count_undo_extents(const Layout& layout, uint64_t count) {
+  const uint64_t block_count = layout.get_extent_block_count();
+  return divide_rounding_up(count, block_count - divide_rounding_up(block_count, kUndoKeysPerBlock) - 1);
+}
+
 // Slots fill one row after another, so that their destage reads nothing.
 inline uint64_t get_slot_address(const Layout& layout, uint32_t extent, uint64_t slot) {
   return layout.get_address({extent * layout.get_extent_row_count() + slot / layout.data_count,

@@ -34,7 +34,7 @@ Task<Status> UndoLog::wait_until_loaded(TimePoint deadline) {
 void UndoLog::seal_log(bool is_stored) {
   is_sealed_ = true;
   saved_blocks_ = {};
-  if (is_stored) committed_end_ = {static_cast<uint32_t>(extents_.size())};
+  if (is_stored) head_ = committed_end_ = {static_cast<uint32_t>(extents_.size())};
   changed_.notify_all();
 }
 
@@ -128,7 +128,7 @@ Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
 }
 
 size_t UndoLog::append_blocks(std::span<OldBlock> blocks) {
-  ECVOL_CHECK(is_loaded_ && !is_sealed_, id_);
+  ECVOL_CHECK(is_loaded_ && !is_dropped_, id_);
   const Layout& layout = context_.layout;
   const size_t max_copy_count = std::min<size_t>(kMaxRequestCopyCount, layout.max_request_block_count);
   std::vector<BlockWrite> copies;
@@ -151,16 +151,28 @@ size_t UndoLog::append_blocks(std::span<OldBlock> blocks) {
           {get_slot_address(layout, extents_[head_.extent_index], head_.slot_count), std::move(block.content)});
     head_block_.append_key(block.key);
     head_ = head_.add_key(block.key.kind);
-    saved_blocks_.insert_block(block.key.block);
+    if (!is_sealed_) saved_blocks_.insert_block(block.key.block);
     ++unqueued_count;
     if (head_block_.is_full() || copies.size() == max_copy_count) flush_keys();
   }
   flush_keys();
   if (head_.extent_index + 1 == extents_.size() && 2 * head_.count_used_blocks() > layout.get_extent_block_count() &&
-      !is_allocating_ && std::exchange(prefetch_extent_count_, extents_.size()) != extents_.size()) {
+      !is_sealed_ && !is_allocating_ && std::exchange(prefetch_extent_count_, extents_.size()) != extents_.size()) {
     context_.scope.get_tasks().spawn(allocate_extent(shared_from_this(), /*may_expire=*/false));
   }
   return count;
+}
+
+Task<Status> UndoLog::append_merged_blocks(std::span<OldBlock> blocks, std::function<bool()> is_cancelled) {
+  while (!is_dropped_ && !is_cancelled()) {
+    blocks = blocks.subspan(append_blocks(blocks));
+    if (blocks.empty()) co_return Status{};
+    const size_t extent_count = extents_.size();
+    if (!is_allocating_) co_await allocate_extent(shared_from_this(), /*may_expire=*/false);
+    co_await changed_.wait_until([this] { return !is_allocating_; });
+    if (extents_.size() == extent_count) break;
+  }
+  co_return absl::CancelledError("the log takes no further keys");
 }
 
 // A key commits in one request with its copy (N2).

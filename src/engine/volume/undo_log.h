@@ -32,7 +32,8 @@ struct OldBlock {
   Block content;  // For kCopy.
 };
 
-// Belongs to the executor of the volume's lane. Only the volume's newest log gets keys, and the others are sealed.
+// Belongs to the executor of the volume's lane. Only the volume's newest log gets the keys of writes, and the others
+// are sealed.
 class UndoLog : public std::enable_shared_from_this<UndoLog> {
  public:
   // The extents are zero, unless seal_log() or start_loading() follows at once.
@@ -63,6 +64,9 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   size_t append_blocks(std::span<OldBlock> blocks);
   // Returns after one attempt to get the extent that append_blocks() has lacked. That may have dropped the log.
   Task<Status> wait_for_extent(TimePoint deadline, std::function<bool()> is_blocked);
+  // Queues all of `blocks` in a sealed log, and lets no snapshot expire for their space.
+  Task<Status> append_merged_blocks(std::span<OldBlock> blocks, std::function<bool()> is_cancelled);
+  size_t get_extent_count() const { return extents_.size(); }
   bool has_uncommitted_keys();
 
   // Makes get_index() cover all keys that are committed now, until the caller's next suspension. After an error it has

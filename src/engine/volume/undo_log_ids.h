@@ -6,10 +6,11 @@
 
 namespace ecvol {
 
-// Both ascend.
+// The lists ascend.
 struct UndoLogIds {
   std::vector<uint32_t> listed;
   std::vector<uint32_t> readable;  // Those whose snapshot is available.
+  std::vector<uint32_t> hidden;    // Those whose snapshot is deleted.
   // No snapshot reads the logs before it, so their keys need no content (N15).
   uint32_t first_content_id = UINT32_MAX;
 };

@@ -63,9 +63,7 @@ Task<Result<uint64_t>> VolumeState::prepare_rollback(uint32_t log_id, bool accep
       co_return make_unreadable_block_error(block + (lost_key - window->first_keys.begin()));
     unsaved_count += window->unsaved_count;
   }
-  // An extent has one key block for each kUndoKeysPerBlock slots, and may end with an unused block.
-  const uint64_t block_count = context_.layout.get_extent_block_count();
-  co_return divide_rounding_up(unsaved_count, block_count - divide_rounding_up(block_count, kUndoKeysPerBlock) - 1);
+  co_return count_undo_extents(context_.layout, unsaved_count);
 }
 
 Task<Status> VolumeState::restore_range(uint32_t log_id, VolumeBlockRange blocks, bool accepts_data_loss) {

@@ -34,6 +34,8 @@ Task<Status> VolumeState::confirm_snapshot(SnapshotId snapshot, Status status, T
 Task<Status> VolumeState::visit_undo_indexes(SnapshotId snapshot, absl::FunctionRef<bool(const UndoIndex&)> visitor,
                                              TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(check_snapshot(snapshot, 0, 0));
+  // A compaction may remove one of these logs meanwhile (N17).
+  const auto read_entry = enter_read_epoch();
   const std::vector logs(std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id), undo_logs_.end());
   for (const std::shared_ptr<UndoLog>& log : logs) {
     // The next log's keys count only if this log will get no further one.
@@ -84,6 +86,7 @@ Task<Status> VolumeState::read_snapshot_part(SnapshotId snapshot, uint64_t offse
                                              TimePoint deadline) {
   const uint64_t first_block = offset / kBlockSize;
   const uint64_t end = offset + buffer.size();
+  const auto read_entry = enter_read_epoch();
   // The offset and the bytes of `buffer` that belong to the entries from `begin_index` to `end_index`.
   const auto get_part = [&](size_t begin_index, size_t end_index) {
     const uint64_t begin = std::max(offset, (first_block + begin_index) * kBlockSize);
@@ -163,14 +166,20 @@ Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotI
                                                                        uint64_t offset, uint64_t length) {
   const TimePoint deadline = context_.get_io_deadline();
   Status status = check_snapshot(snapshot, offset, length);
-  const auto first_log = std::ranges::find(undo_logs_, earlier_log_id, &UndoLog::get_id);
-  if (first_log == undo_logs_.end())
-    status.Update(absl::NotFoundError("the earlier snapshot is deleted or has expired"));
+  // A compaction drops the keys that only a deleted snapshot would need.
+  const auto check_earlier_snapshot = [&] {
+    const bool exists = std::ranges::binary_search(log_ids_.listed, earlier_log_id) &&
+                        !std::ranges::binary_search(log_ids_.hidden, earlier_log_id);
+    return exists ? Status() : absl::NotFoundError("the earlier snapshot is deleted or has expired");
+  };
+  status.Update(check_earlier_snapshot());
   if (!status.ok()) co_return co_await confirm_snapshot(snapshot, status, deadline);
   const uint64_t end = offset + std::min(length, kMaxChangeQuerySize - offset % kBlockSize);
   const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(end, kBlockSize)};
   std::vector<bool> changes(blocks.get_count());
-  const std::vector logs(first_log, std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id));
+  const auto read_entry = enter_read_epoch();
+  const std::vector logs(std::ranges::find(undo_logs_, earlier_log_id, &UndoLog::get_id),
+                         std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id));
   for (auto log = logs.begin(); log != logs.end() && status.ok(); ++log) {
     if ((*log)->has_uncommitted_keys()) status = co_await wait_for_save(last_save_, deadline);
     if (status.ok()) status = co_await (*log)->update_index(deadline);
@@ -178,6 +187,7 @@ Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotI
   }
   const bool has_all_keys = !absl::IsDataLoss(status);
   ECVOL_CO_RETURN_IF_ERROR(co_await confirm_snapshot(snapshot, has_all_keys ? status : Status(), deadline));
+  ECVOL_CO_RETURN_IF_ERROR(check_earlier_snapshot());
   std::vector<ChangeRun> runs;
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
     const bool is_changed = !has_all_keys || changes[block - blocks.begin];

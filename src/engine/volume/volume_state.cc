@@ -122,12 +122,7 @@ Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePo
     std::memcpy(buffer.data() + (begin - offset), content.data() + begin % kBlockSize,
                 std::min(end, (block + 1) * kBlockSize) - begin);
   };
-  size_t& read_count = read_counts_.back();
-  ++read_count;
-  const absl::Cleanup read_end = [&] {
-    --read_count;
-    if (read_count == 0 && &read_count != &read_counts_.back()) changed_.notify_all();
-  };
+  const auto read_entry = enter_read_epoch();
   absl::InlinedVector<BlockRead, 4> reads;
   absl::InlinedVector<uint64_t, 4> addresses;
   for (uint64_t block = offset / kBlockSize; !buffer.empty() && block * kBlockSize < end; ++block) {

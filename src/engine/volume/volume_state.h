@@ -125,6 +125,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // second, which writes the snapshot's blocks until `end_time` and returns the bytes that remain.
   Task<Result<uint64_t>> prepare_rollback(uint32_t log_id, bool accepts_data_loss);
   Task<Result<uint64_t>> restore_blocks(uint32_t log_id, bool accepts_data_loss, TimePoint end_time);
+  // Appends the keys that an older snapshot needs from a hidden log to the log before it. With true, they are
+  // committed, and the volume no longer uses the hidden log. It gives up unless that frees space within
+  // `max_extent_count`.
+  Task<bool> merge_undo_log(uint32_t log_id, uint64_t max_extent_count);
 
  private:
   // Both of the last two compare blocks without a keyed entry with their parity (K9).
@@ -179,6 +183,14 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline);
   Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, ReadMode mode = ReadMode::kTenant);
 
+  // wait_for_earlier_reads() waits while the result exists.
+  [[nodiscard]] auto enter_read_epoch() {
+    size_t& read_count = read_counts_.back();
+    ++read_count;
+    return absl::Cleanup([this, &read_count] {
+      if (--read_count == 0 && &read_count != &read_counts_.back()) changed_.notify_all();
+    });
+  }
   Task<> wait_for_earlier_reads();
   // `is_allocated` gets a block, and answers for its extent.
   std::vector<AllocationRun> list_allocation_runs(uint64_t offset, uint64_t length,
@@ -281,6 +293,13 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> find_undo_entries(SnapshotId snapshot, uint64_t first_block, std::span<std::optional<UndoEntry>> entries,
                                  TimePoint deadline);
   Task<Status> read_snapshot_part(SnapshotId snapshot, uint64_t offset, MutableBytes buffer, TimePoint deadline);
+
+  // volume_compaction.cc. `logs` are those of a snapshot or bookmark, the hidden ones after it, and the one to merge.
+  using UndoLogs = std::vector<std::shared_ptr<UndoLog>>;
+  using NeededKeys = std::vector<std::pair<uint64_t, UndoEntry>>;
+  bool is_merge_cancelled(const UndoLogs& logs) const;
+  Task<Result<NeededKeys>> find_needed_keys(const UndoLogs& logs, uint64_t first_block);
+  Task<Status> move_keys(const UndoLogs& logs, std::span<const NeededKeys::value_type> keys);
 
   // volume_rollback.cc.
   struct RollbackWindow {
