@@ -38,10 +38,10 @@ struct UndoPosition {
   uint64_t slot_count = 0;
 };
 
-// The extents that suffice for `count` keys with copies. An extent may end with an unused block.
+// The extents that suffice for `count` keys with copies.
 inline uint64_t count_undo_extents(const Layout& layout, uint64_t count) {
   const uint64_t block_count = layout.get_extent_block_count();
-  return divide_rounding_up(count, block_count - divide_rounding_up(block_count, kUndoKeysPerBlock) - 1);
+  return divide_rounding_up(count, block_count - divide_rounding_up(block_count, kUndoKeysPerBlock + 1));
 }
 
 // Slots fill one row after another, so that their destage reads nothing.
