@@ -291,8 +291,8 @@ class SnapshotSender {
       const Result<SnapshotReader> current = open_snapshot(target_, target_volume_, *pending, get_target_base_name());
       ECVOL_RETURN_IF_ERROR(current.status());
       ECVOL_RETURN_IF_ERROR(process_windows(progress_.offset, get_size(), false, [&](ByteRange window) {
-        Result<BlockMask> mask = read_changes(source, *current, window);
-        if (mask.ok()) target_changes[window.offset] = *std::move(mask);
+        const Result<BlockMask> mask = read_changes(source, *current, window);
+        if (mask.ok()) target_changes[window.offset] = *mask;
         return mask.status();
       }));
       ECVOL_RETURN_IF_ERROR(delete_pending_snapshot());
@@ -330,7 +330,7 @@ class SnapshotSender {
     const Result<SnapshotReader> copy = open_snapshot(target_, target_volume_, pending, get_target_base_name());
     ECVOL_RETURN_IF_ERROR(copy.status());
     if (pending.at("size_bytes") != get_size()) return make_target_error("was resized during the send");
-    const Status status = compare_snapshots(source, *copy, /*stores_progress=*/true);
+    Status status = compare_snapshots(source, *copy, /*stores_progress=*/true);
     if (!absl::IsInternal(status)) return status;
     progress_.pending.clear();
     ECVOL_RETURN_IF_ERROR(store_progress(0));

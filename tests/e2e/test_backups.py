@@ -10,7 +10,8 @@ import pytest
 from client_support import set_disk_latency
 from daemon_support import run_json
 from harness import BIN_DIRECTORY, MIB, REPOSITORY, run_program, wait_until
-from snapshot_model import check_export, create_filled_volume, list_states, open_export, restart_controller, write_random
+from snapshot_model import (check_export, create_filled_volume, list_states, open_export, restart_controller,
+                            write_random)
 
 # A send stores its progress between windows of this size.
 WINDOW_SIZE = 256 * MIB
@@ -125,8 +126,8 @@ def test_interrupted_send_continues_and_notices_another_writer(cluster, vault, h
     def get_offset():
         return json.loads(run_json(vault, "volume", "show", "db")["send_progress"] or "{}").get("offset")
 
-    command = [BIN_DIRECTORY / "ecvol", "--socket", cluster.socket, "snapshot", "send", "db/first", "--to", vault.socket]
-    with subprocess.Popen(command) as process:
+    command = [BIN_DIRECTORY / "ecvol", "--socket", cluster.socket, "snapshot", "send", "db/first"]
+    with subprocess.Popen([*command, "--to", vault.socket]) as process:
         wait_until(get_offset, "the first window")
         restart_controller(vault)
     assert process.returncode == 1 and list_states(vault) == {}
@@ -170,6 +171,7 @@ def test_backup_unit_keeps_the_last_backups_and_continues_after_a_failure(cluste
 def test_volume_that_refuses_a_snapshot_stops_no_other_backup(cluster, vault):
     for name in ("db", "web"):
         cluster.create_volume(name, MIB)
+    # The long names fill most of the volume's list, and the short ones the rest.
     for letter in "abcdefghijklmnopqrstuvwxyz":
         cluster.run_admin("snapshot", "create", letter * (128 if letter < "n" else 1), "db", expected_status=None)
     reports = run_json(cluster, "snapshot", "backup", "--all", "--to", vault.socket, expected_status=1)
@@ -235,8 +237,8 @@ def test_interrupted_rollback_keeps_its_group_closed_until_it_is_repeated(cluste
     for name, (uri, _) in volumes.items():
         with pytest.raises(nbd.Error), open_export(uri):
             pass
-        for command in (f"snapshot delete {name}/first", f"snapshot create second {name}", f"volume freeze {name}"):
-            assert f"rollback {name}/first" in cluster.run_admin(*command.split(), expected_status=1).stderr
+        for line in (f"snapshot delete {name}/first", f"snapshot create second {name}", f"volume freeze {name}"):
+            assert f"rollback {name}/first" in cluster.run_admin(*line.split(), expected_status=1).stderr
     cluster.run_admin("snapshot", "rollback", "--group", "first")
     restart_controller(cluster)
     for uri, content in volumes.values():

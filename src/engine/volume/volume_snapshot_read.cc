@@ -33,9 +33,9 @@ Task<Status> VolumeState::confirm_snapshot(SnapshotId snapshot, Status status, T
 // `visitor` gets each log's index in order, and returns whether it needs further keys.
 Task<Status> VolumeState::visit_undo_indexes(SnapshotId snapshot, absl::FunctionRef<bool(const UndoIndex&)> visitor,
                                              TimePoint deadline) {
-  ECVOL_CO_RETURN_IF_ERROR(check_snapshot(snapshot, 0, 0));
-  // A compaction may remove one of these logs meanwhile (N17).
+  // A compaction may remove one of the logs meanwhile (N17).
   const auto read_entry = enter_read_epoch();
+  ECVOL_CO_RETURN_IF_ERROR(check_snapshot(snapshot, 0, 0));
   const std::vector logs(std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id), undo_logs_.end());
   for (const std::shared_ptr<UndoLog>& log : logs) {
     // The next log's keys count only if this log will get no further one.

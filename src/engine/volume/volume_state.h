@@ -188,7 +188,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     size_t& read_count = read_counts_.back();
     ++read_count;
     return absl::Cleanup([this, &read_count] {
-      if (--read_count == 0 && &read_count != &read_counts_.back()) changed_.notify_all();
+      --read_count;
+      if (read_count == 0 && &read_count != &read_counts_.back()) changed_.notify_all();
     });
   }
   Task<> wait_for_earlier_reads();

@@ -1,0 +1,61 @@
+# Incremental backups, rollback and compaction
+
+**Problem.** An incremental backup was 56 lines of shell, needed a qcow2 image and a running QEMU, and became a full one after each crash or migration of the guest.
+
+Options without a number were rejected by reasoning.
+
+## Where a send runs
+
+| Option | Result |
+|---|---|
+| In the source controller, with a private NBD option for the target's commands | Planned, to share the loop with a live move that is not built. It needs client credentials, jobs and a second admin protocol in the controller. |
+| **In `ecvol`, as a client of both sets** | Chosen. The admin API and the agent already provide TLS and hide failovers. The data passes through one more process. |
+
+## What makes a copy trustworthy
+
+| Option | Result |
+|---|---|
+| Read each GiB back after writing it | Misses a write of another client between an interruption and the repetition. |
+| A stored attachment that excludes other writers | The agent takes no label, and a forgotten one blocks the volume. |
+| **Snapshot the target, compare it with the source wherever either side has changed, then name it** | Chosen. The stored offset becomes a hint that cannot falsify a backup. The source is read twice. |
+
+`--force` needs no rollback: it copies the union of both sides' changes. A snapshot's origin is a 64-bit value without the set's UUID, so it survives `adopt`, and 25 backups fit a volume's entry.
+
+## Bookmarks
+
+A bookmark is a snapshot whose log gets keys of the kind "unreadable", without a read. A reader that reached such a key by mistake would fail instead of answering.
+The copies that its log took during the send stay until the next backup deletes the bookmark. Rewriting that log needs a second id for one entry, and is not built.
+
+## Rollback
+
+It rewrites the blocks that have a key, as ordinary writes, so later snapshots survive. The command drives it in calls of under a second, like `flatten`.
+A takeover does not resume it, but keeps the volume closed. A pass over the keys before the commit finds lost blocks and the needed space, so that a refusal leaves the volume as it was.
+
+## Compaction
+
+An independent test showed that one old snapshot beside nightly backups keeps every night's log, until it expires.
+
+| Option | Result |
+|---|---|
+| Rewrite a hidden log in place | It keeps at least one extent for each night. |
+| Always merge it into the log before it | A send's temporary snapshot leaves a hidden log of which all is needed, so each backup would be copied twice. |
+| **Merge it if at most half is needed** | Chosen. It only appends keys that a read would find next, so it has no stored state. |
+
+After a takeover the merge starts a new extent, because finding the end of a sealed log would invalidate its index. It does not know of rebuilds, and only pauses for half of its time.
+
+## Wrong guesses
+
+- The count of a rollback's extents left one block of each spare. The simulator has extents of two blocks, and the first random runs with a compaction divided by zero.
+- `backup --all` was one atomic creation, so one volume at its limit stopped every backup. A refusing volume is now left out.
+- A rollback that was repeated just after a kill was refused, because the first call still ran. It now waits.
+
+## Measurements
+
+`scripts/measure-snapshots`, on a 32-vCPU machine that other jobs kept at a load of 50 or more. They show orders of magnitude, and miss the target of 100,000 scattered blocks/s.
+
+| | Run 1 |
+|---|---|
+| Full send of 2 GiB in a volume of 256 GiB, s | 12.4 |
+| Incremental send of 200,000 blocks, s | 18.5 |
+| Rollback of 200,000 blocks, s | 5.7 |
+| First writes/s of one client: no snapshot, bookmark, snapshot | 27,000, 27,000, 16,000 |
