@@ -51,11 +51,11 @@ After a takeover the merge starts a new extent, because finding the end of a sea
 
 ## Measurements
 
-`scripts/measure-snapshots`, on a 32-vCPU machine that other jobs kept at a load of 50 or more. They show orders of magnitude, and miss the target of 100,000 scattered blocks/s.
+`scripts/measure-snapshots`, on a 32-vCPU machine that other jobs kept at a load of 50 in the first run, and 110 in the second. The second skips windows without changes, whose gain this noise hides. They show orders of magnitude, and miss the target of 100,000 scattered blocks/s.
 
-| | Run 1 |
-|---|---|
-| Full send of 2 GiB in a volume of 256 GiB, s | 12.4 |
-| Incremental send of 200,000 blocks, s | 18.5 |
-| Rollback of 200,000 blocks, s | 5.7 |
-| First writes/s of one client: no snapshot, bookmark, snapshot | 27,000, 27,000, 16,000 |
+| | Run 1 | Run 2 |
+|---|---|---|
+| Full send of 2 GiB in a volume of 256 GiB, s | 12.4 | 15.7 |
+| Incremental send of 200,000 blocks, s | 18.5 | 23.7 |
+| Rollback of 200,000 blocks, s | 5.7 | 8.1 |
+| First writes/s of one client: no snapshot, bookmark, snapshot | 27,000, 27,000, 16,000 | 23,000, 20,000, 12,000 |
