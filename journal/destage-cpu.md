@@ -36,7 +36,7 @@ The limit of the arithmetic is a microbenchmark of cold blocks, each of which ta
 |---|---|
 | The driver transfers `Block`s directly, and keeps references to them if the drive hangs | 7.9 µs when healthy, and 10 µs beside the windows in a rebuild. Its first 8 s went from 0.14 GB/s at a write p99 of 14 ms to 0.46 at 4.4. |
 | A region's changes are in eight maps, so filling one cached block scans one or two of them | 1.4 µs while the cache fills. With disks of 960 GB that scan had been 14% of the destage. |
-| The delta uses the widest vectors, and the tenant's block is prefetched | 0.6 µs in the microbenchmark, and 0.5 in the profile |
+| The delta uses wider vectors, and the tenant's block is prefetched | 0.6 µs in the microbenchmark, and 0.5 in the profile. That was with AVX-512 through `target_clones`, which crashes under ThreadSanitizer; it now uses AVX2. |
 | The block pool prefetches its next reference count | 0.4 µs, by the profile's functions |
 | Three stages of prefetches for the table, also before a publication | 0.3 µs, likewise |
 | A filter in each bucket of the overlay | 0.1 µs. In an overload, walking the buckets' lists had been 2 to 5%. |
@@ -69,11 +69,13 @@ Thousands a second under the healthy main load, from the sockets' counters:
 | Batches of 256 rows for 96 | 32.6 µs for 32.8. On the stand-in, 151,000 packets/s for 165,000, and the same time in `sendmsg`. The wrong guess was that the 24 messages and 250 allocations of a batch cost 4 µs for each row. |
 | Huge pages for the whole heap | 39.1 µs for 39.9, and up to 2 GiB more memory |
 | One kernel for the delta and both parities | 1.7 µs for 1.9 in the microbenchmark, and only with GFNI. Not built. |
-| Table reads in the same loop iteration as the rows' reads, which saves a `nbd://` batch 12 messages | Not measured. `SurplusReadTest` then had four reads on the foreground connections, where it allows three. Not kept. |
+| Table reads in the same loop iteration as the rows' reads, which saves a `nbd://` batch 12 messages | Written, but neither measured nor kept |
 | Prefetching whole blocks, or between the steps of a row | No gain over 1 KiB of each |
 
 ## What stands in the way
 
+- **An overload starves the merge.** It needs about 1.7 regions for 1,000 writes, and reached 1.07 and 0.80 at 84a2f427. Only two steps are in flight, and their rows and log rows probably each queue for 1.5 s behind tenants' home writes (computed from the backlog).
+  With the table's rows overtaking that queue, it reached 1.72 in a different overload. That change is not merged: it lacks a paired measurement and an independent test, and under it `SurplusReadTest` has four reads on the foreground connections where it allows three.
 - **Commands are 44% of the rest**, and an update in place needs six. The seventh, the table read, costs about 5 µs with its CRC and its reader. The default cache avoids 42% of them once it is full, and half of the memory would avoid 84%.
   Checking the old block only at the merge would avoid them all, but a corrupt block would spoil both parities for up to seven minutes, against P6.
 - The 10 µs of bookkeeping are cache misses in about 40 functions, none above 1.4 µs. A batch passes 2 MB of blocks through the processor's cache between two uses of its own structures.

@@ -28,10 +28,18 @@ bool can_use_witnesses(const Array& array, const RowRead& read) {
          (read.published.is_empty() || array.overlay.is_row_flushed(read.row));
 }
 
-[[gnu::target_clones("avx512f", "avx2", "default")]] void compute_delta(const uint8_t* __restrict first,
-                                                                        const uint8_t* __restrict second,
-                                                                        uint8_t* __restrict delta) {
+[[gnu::always_inline]] inline void xor_blocks(const uint8_t* __restrict first, const uint8_t* __restrict second,
+                                              uint8_t* __restrict delta) {
   for (size_t index = 0; index < kBlockSize; ++index) delta[index] = first[index] ^ second[index];
+}
+
+[[gnu::target("avx2")]] void xor_blocks_with_avx2(const uint8_t* first, const uint8_t* second, uint8_t* delta) {
+  xor_blocks(first, second, delta);
+}
+
+// The resolver of target_clones crashes under ThreadSanitizer, and ISA-L's xor_gen() stores past the cache.
+void compute_delta(const uint8_t* first, const uint8_t* second, uint8_t* delta) {
+  __builtin_cpu_supports("avx2") ? xor_blocks_with_avx2(first, second, delta) : xor_blocks(first, second, delta);
 }
 
 // A read-modify-write. It appends the parities' witnesses, unless `witnesses` is null.
