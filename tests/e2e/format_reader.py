@@ -233,6 +233,12 @@ def read_extensions(reader):
     return extensions
 
 
+def get_epoch(state, volume_id):
+    terms = [term for term, lane_count, rotates_lanes, lane_mask in state.lane_losses
+             if lane_mask >> (volume_id + rotates_lanes * ((volume_id - 1) // lane_count)) % lane_count & 1]
+    return max([state.snapshot_epoch, *terms])
+
+
 class SetReader:
     def __init__(self, images):
         disks = [(read_superblock(image), image) for image in images]
@@ -481,7 +487,7 @@ class SetReader:
                 keys = [key for owner in sorted(extents) if owner[0] == snapshot.id
                         for key in self.read_undo_extent(owner, extents[owner])]
                 blocks.update(reversed(keys))
-                if snapshot.state == AVAILABLE_SNAPSHOT and extension.snapshot_epoch == state.snapshot_epoch:
+                if snapshot.state == AVAILABLE_SNAPSHOT and extension.snapshot_epoch == get_epoch(state, volume_id):
                     contents[f"{name.decode()}/{snapshot.name.decode()}"] = b"".join(
                         blocks[block] for block in range(snapshot.block_count))
         return contents

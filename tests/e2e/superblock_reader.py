@@ -57,7 +57,8 @@ def read_tagged_checksums(reader):
 
 def read_tagged_region(reader):
     return reader.read_record("has_segment_table", "erased_disks", "rotates_lanes", "has_lost_catalog_record",
-                              "snapshot_epoch", erased_disks=read_ints)
+                              "snapshot_epoch", "lane_losses", erased_disks=read_ints,
+                              lane_losses=lambda field: field.read_list(lambda: field.read_ints(4)))
 
 
 def read_tagged_switch(reader):

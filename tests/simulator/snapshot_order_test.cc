@@ -462,11 +462,14 @@ TEST(SnapshotDamageTest, OutageLosesNoBlock) {
 }
 
 // The lost record has the key of a block that a later record writes again.
-TEST(SnapshotRecoveryTest, AcceptedLossOfARecordExpiresTheSnapshots) {
+TEST(SnapshotRecoveryTest, AcceptedLossOfARecordExpiresTheSnapshotsOfItsLane) {
   ClusterOptions options = SnapshotSet::make_options();
   options.engine.destage_delay = 300ms;
   SnapshotSet set(options);
-  VolumeModel& snapshot = set.create_snapshot(set.volume, "s");
+  VolumeModel& other = set.create_volume("other", SnapshotSet::kExtentSize);
+  set.fill_volume(other);
+  VolumeModel& snapshot = *set.create_snapshots("s", {&set.volume, &other}).front();
+  set.require_ok(set.write_blocks(other, 0));
   set.require_ok(set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain)));
   set.restart_controller();
   set.require_ok(set.write_blocks(set.volume, 0));

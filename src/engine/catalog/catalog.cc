@@ -106,10 +106,10 @@ Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, 
 }
 
 void Catalog::add_entry(VolumeEntry volume) {
-  // Each round of ids starts one lane later, so every second or third volume still uses all lanes. The lane count and
-  // `rotates_lanes` change only while the journals are empty, so a volume's records are always in one journal.
-  const size_t rotation = journal_space_.get_region_state().rotates_lanes ? (volume.id - 1) / volume_lanes_.size() : 0;
-  const size_t lane_index = (volume.id + rotation) % volume_lanes_.size();
+  // The lane count and `rotates_lanes` change only while the journals are empty, so a volume's records are always in
+  // one journal.
+  const size_t lane_index =
+      get_volume_lane_index(volume.id, volume_lanes_.size(), journal_space_.get_region_state().rotates_lanes);
   const VolumeLane& lane = volume_lanes_[lane_index];
   // The store keeps the old form until the entry changes, because the new one may not fit its block.
   convert_writer_record(volume);

@@ -251,7 +251,7 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
     snapshot.block_count = volume.size / kBlockSize;
     Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&snapshot.random_value), sizeof(uint32_t)});
     const size_t old_size = encode_value(list).size();
-    list.epoch = journal_space_.get_region_state().snapshot_epoch;
+    list.epoch = journal_space_.get_region_state().get_snapshot_epoch(volume.id);
     list.entries.push_back(snapshot);
     ECVOL_RETURN_IF_ERROR(check_snapshot_list(volume));
     table_size += encode_value(list).size() - old_size;

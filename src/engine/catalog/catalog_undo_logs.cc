@@ -27,10 +27,10 @@ void Catalog::list_undo_logs(Entry& entry) {
 }
 
 void Catalog::load_undo_logs(const absl::flat_hash_set<uint32_t>& volume_ids) {
-  const uint64_t epoch = journal_space_.get_region_state().snapshot_epoch;
+  const JournalRegionState region = journal_space_.get_region_state();
   for (auto& [id, entry] : entries_) {
     if (!volume_ids.contains(id)) continue;
-    recover_snapshots(entry, epoch);
+    recover_snapshots(entry, region.get_snapshot_epoch(id));
     list_undo_logs(entry);
   }
   // The logs of a damaged catalog are neither read nor written.

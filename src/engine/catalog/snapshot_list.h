@@ -79,7 +79,7 @@ struct SnapshotList {
   // Ends an interrupted creation, and gives up all logs unless `current_epoch` is the list's (N11).
   void recover_entries(uint64_t current_epoch);
 
-  uint64_t epoch = 0;  // The checkpoint's `snapshot_epoch` at the last addition.
+  uint64_t epoch = 0;  // The volume's snapshot epoch at the last addition.
   std::vector<SnapshotEntry> entries;
 
  private:

@@ -203,11 +203,14 @@ Task<Result<std::vector<RecoveredJournal>>> ActiveSet::read_journals(BitMask slo
 Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   const std::vector<JournalState> stored = space_.get_states();
   // An extent is used only after a checkpoint has recorded the commit of its allocation (V1).
-  bool has_lost_data_record =
+  const bool has_lost_catalog_record =
       !stored.empty() && journals.front().state.complete_sequence < stored.front().complete_sequence;
-  if (has_lost_data_record) space_.set_catalog_record_lost(true);
-  for (size_t index = 0; index < journals.size(); index += 2)
-    has_lost_data_record |= !journals[index].lost_sequences.empty();
+  if (has_lost_catalog_record) space_.set_catalog_record_lost(true);
+  const bool has_catalog_loss =
+      has_lost_catalog_record || (!journals.empty() && !journals.front().lost_sequences.empty());
+  LaneLoss lane_loss{.term = context_.term, .rotates_lanes = space_.get_region_state().rotates_lanes};
+  for (size_t index = 2; index < journals.size(); index += 2, ++lane_loss.volume_lane_count)
+    lane_loss.lane_mask |= journals[index].lost_sequences.empty() ? 0U : 1U << lane_loss.volume_lane_count;
   if (std::ranges::all_of(journals, [](const RecoveredJournal& journal) { return journal.records.empty(); })) {
     // One lane for each foreground thread gives the largest group commits.
     const size_t lane_count = std::min<size_t>(1 + foreground_channels_.size(), context_.layout.get_max_lane_count());
@@ -245,7 +248,8 @@ Task<Status> ActiveSet::start_lanes(std::vector<RecoveredJournal> journals) {
   validity_.convert_legacy_marks();
   // The checkpoint that cuts the catalog's journals also says that its entries are outdated (J16).
   checksum_store_.record_coverage();
-  if (has_lost_data_record) space_.start_snapshot_epoch();
+  if (lane_loss.lane_mask != 0) space_.add_lane_loss(lane_loss);
+  if (has_catalog_loss) space_.start_snapshot_epoch();
   space_.set_states(states);
   ECVOL_CO_RETURN_IF_ERROR(co_await checkpointer_.commit_checkpoint(kNoDeadline));
 

@@ -226,8 +226,8 @@ Task<Result<bool>> check_undo_keys(const Layout& layout, RowBuffer& buffer, Exte
 }
 
 // A snapshot needs its own log and all later ones.
-Task<Status> check_snapshots(const Layout& layout, RowBuffer& buffer, std::vector<VolumeEntry> volumes, uint64_t epoch,
-                             CheckReport& report) {
+Task<Status> check_snapshots(const Layout& layout, RowBuffer& buffer, std::vector<VolumeEntry> volumes,
+                             const JournalRegionState& region, CheckReport& report) {
   const uint64_t map_block = layout.get_extent_map_block();
   const Result<ExtentMapBlock> owners = co_await read_catalog_entries<ExtentMapBlock>(
       layout, buffer, map_block, map_block + divide_rounding_up(layout.extent_count, kExtentEntriesPerBlock));
@@ -236,7 +236,7 @@ Task<Status> check_snapshots(const Layout& layout, RowBuffer& buffer, std::vecto
   for (uint32_t extent = layout.get_first_volume_extent(); extent < layout.extent_count; ++extent)
     extents_by_owner[(*owners)[extent].volume_id].push_back(extent);
   for (VolumeEntry& volume : volumes) {
-    volume.snapshots.recover_entries(epoch);
+    volume.snapshots.recover_entries(region.get_snapshot_epoch(volume.id));
     std::vector<std::string> intact_names;
     for (const SnapshotEntry& snapshot : volume.snapshots.entries) {
       if (snapshot.state == SnapshotState::kExpired) continue;
@@ -261,7 +261,7 @@ Task<Status> check_volumes(const Layout& layout, RowBuffer& buffer, const Checkp
   if (!volumes.ok()) co_return volumes.status();
   report.clone_count = volumes->size() - std::ranges::count(*volumes, 0, &VolumeEntry::template_id);
   for (const VolumeEntry& clone : list_orphaned_clones(*volumes)) report.orphaned_clones.push_back(clone.name);
-  co_return co_await check_snapshots(layout, buffer, *volumes, checkpoint.journal_region.snapshot_epoch, report);
+  co_return co_await check_snapshots(layout, buffer, *volumes, checkpoint.journal_region, report);
 }
 
 // The superblocks of the same set at the addresses that `superblock` records, except those of its own disk.

@@ -11,6 +11,7 @@
 #include "base/archive.h"
 #include "engine/format/checksum_geometry.h"
 #include "engine/format/keyed_hash.h"
+#include "engine/format/lane_loss.h"
 #include "engine/format/lineage.h"
 #include "engine/format/metadata_layout.h"
 
@@ -150,8 +151,17 @@ struct JournalRegionState {
       false;  // Selects the function from a volume to its lane. Only a start with empty journals sets it.
   // The operator has given up a record of the catalog, so an extent that it calls free may hold data (V2).
   bool has_lost_catalog_record = false;
-  // The last term that has accepted a loss which may include keys of undo logs. Earlier snapshots have expired (N11).
+  // The last term that has accepted a loss which may concern the undo logs of any volume (N11).
   uint64_t snapshot_epoch = 0;
+  std::vector<LaneLoss> lane_losses{};  // The losses that concern only the volumes of some lanes.
+
+  // The volume's snapshots of an earlier epoch have expired.
+  uint64_t get_snapshot_epoch(uint32_t volume_id) const {
+    uint64_t epoch = snapshot_epoch;
+    for (const LaneLoss& loss : lane_losses)
+      epoch = loss.affects_volume(volume_id) ? std::max(epoch, loss.term) : epoch;
+    return epoch;
+  }
 
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.has_segment_table);
@@ -159,6 +169,7 @@ struct JournalRegionState {
     archive.visit_required(3, self.rotates_lanes);
     archive.visit_required(4, self.has_lost_catalog_record);
     archive.visit_ignorable(5, self.snapshot_epoch);
+    archive.visit_ignorable(6, self.lane_losses);
   }
 };
 

@@ -249,6 +249,13 @@ void JournalSpace::request_erasure() {
 void JournalSpace::start_snapshot_epoch() {
   const std::lock_guard lock(states_mutex_);
   region_state_.snapshot_epoch = context_.term;
+  region_state_.lane_losses.clear();
+}
+
+void JournalSpace::add_lane_loss(LaneLoss loss) {
+  if (get_region_state().lane_losses.size() >= kMaxLaneLossCount) return start_snapshot_epoch();
+  const std::lock_guard lock(states_mutex_);
+  region_state_.lane_losses.push_back(loss);
 }
 
 void JournalSpace::set_catalog_record_lost(bool is_lost) {

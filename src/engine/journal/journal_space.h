@@ -112,6 +112,8 @@ class JournalSpace final : public JournalTracker {
   void set_catalog_record_lost(bool is_lost);
   // Sets JournalRegionState::snapshot_epoch to this term for the next checkpoints.
   void start_snapshot_epoch();
+  // The same for the volumes of the lanes of `loss`.
+  void add_lane_loss(LaneLoss loss);
   // The number of requests so far, or nothing if the disk has been erased since the last one.
   std::optional<uint64_t> get_pending_erasure(uint32_t member, const Uuid& disk_uuid) const;
   void record_erasure(uint32_t member, const Uuid& disk_uuid, uint64_t request_count);
