@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/archive.h"
+#include "engine/format/superblock.h"
 
 namespace ecvol {
 namespace {
@@ -77,6 +78,17 @@ TEST(SnapshotListTest, RecoveryIsIdempotentAndKeepsOnlyTheCurrentEpoch) {
       EXPECT_EQ(again, after);
     }
   }
+}
+
+TEST(SnapshotEpochTest, IsTheLatestLossOfTheLaneThatTheVolumeHadThen) {
+  JournalRegionState region;
+  region.snapshot_epoch = 3;
+  region.lane_losses = {{.term = 2, .volume_lane_count = 1, .lane_mask = 1},
+                        {.term = 5, .volume_lane_count = 2, .lane_mask = 0b10},
+                        {.term = 8, .volume_lane_count = 3, .rotates_lanes = true, .lane_mask = 0b100}};
+  std::vector<uint64_t> epochs;
+  for (uint32_t volume_id = 1; volume_id <= 6; ++volume_id) epochs.push_back(region.get_snapshot_epoch(volume_id));
+  EXPECT_EQ(epochs, (std::vector<uint64_t>{5, 8, 5, 8, 5, 3}));
 }
 
 }  // namespace
