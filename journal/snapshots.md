@@ -27,7 +27,25 @@ The saver's prototype (60% more CPU time for a first write, on two CPUs) was not
 
 ## Measurements
 
-MEASUREMENTS
+Each column is one run of `ecvol-bench run --local-drives --scenarios snapshots --distributions uniform --runs 1 --skip-read-back`, with 3 or 4 s of healthy load and 2 to 6 s of rebuilds, on a quiet 32-vCPU machine.
+The volumes hold 13 GB, so about 90% of the writes are first writes in the healthy phase, and fewer during the rebuilds. Each pair is without snapshots / just after a snapshot of all 300 volumes.
+
+| | Run 1 | Run 2, with `perf` | Run 3 | Variant 1 | Variant 2 |
+|---|---|---|---|---|---|
+| Rebuild, GB/s | 1.46 / 1.13 | 1.46 / 1.21 | 1.49 / 1.13 | 1.54 / 1.27 | 1.32 / 1.24 |
+| Write p99 during it, ms | 1.34 / 2.69 | 1.11 / 4.13 | 1.02 / 2.82 | 1.08 / 1.80 | 1.03 / 2.75 |
+| Healthy write p99, ms | 0.67 / 2.49 | 0.62 / 3.54 | 1.02 / 1.77 | 0.67 / 1.64 | 0.71 / 3.08 |
+| Write amplification with snapshots | 8.76 | not noted | 8.83 | 8.73 | 8.72 |
+
+Every run carried 150,000 writes/s. The rebuild meets its target of 0.7 times the rate. **The write p99 misses its target of 1.2 times.**
+
+- The variant left the saves out of the count that ends a record at five blocks. The guess was that records of two writes cost much. It saved 1% of the amplification, and its p99 is within the noise, so it was dropped.
+- In the profile of run 2, no function of the undo log reaches 0.3% of the samples. The foreground threads mostly poll.
+- The tenants' read p99 is 1 to 2.3 ms in the healthy phase, and a first write contains such a read. So the extra disk traffic costs more than the serial read alone. It was not determined where those reads queue.
+- A p99 of 1.2 times needs an acknowledgement that waits for no read, which is the saver. The journal's key block for each write could go too, if a record's descriptor could carry a key.
+
+At the real size (sparse 10+2 × 7.68 TB, 300 empty volumes of 200 GB, no tenant load, a machine load of 50), three runs of the commands took 0.08 to 0.09 s for `create --all`, 0.03 to 0.04 s for one volume,
+and 0.04 to 0.05 s for the group's deletion. The length of a group's hold, the load of a large index and a set without snapshots against the commit before them were not timed.
 
 ## What the simulator found
 
@@ -35,6 +53,10 @@ No wrong answer, and two ways to exceed the bound on a request's time.
 
 - After an unreadable block, the save renewed the write's deadline. A cut then made it wait for the same block again.
 - A read waited for another reader's scan of the keys, which waited for a damaged row until a later deadline. Scans may now overlap, because they insert the same keys in the same order.
+
+One more remains, in 1 of about 2,900 seeds since those fixes (seed 96110079 at the commit "Expire only the snapshots of the lane that has lost a record", before its rebase). In a full set with a slow disk, one write needed five extents
+of its log. It waited twice for the zeroing of freed extents, and succeeded after 1.3 times the I/O timeout. The promises permit that delay, and the simulator's bound does not.
+An expiry ahead of the need would hide the wait only if a write is smaller than half an extent.
 
 Two mutations survived their first tests. The proof of a trim's keys was masked by the proof of the release that follows it. A group's hold never mattered, because the simulator delivers all cuts before any later write.
 
