@@ -54,9 +54,7 @@ No wrong answer, and two ways to exceed the bound on a request's time.
 - After an unreadable block, the save renewed the write's deadline. A cut then made it wait for the same block again.
 - A read waited for another reader's scan of the keys, which waited for a damaged row until a later deadline. Scans may now overlap, because they insert the same keys in the same order.
 
-One more remains, in 1 of about 2,900 seeds since those fixes (seed 96110079 at the commit "Expire only the snapshots of the lane that has lost a record", before its rebase). In a full set with a slow disk, one write needed five extents
-of its log. It waited twice for the zeroing of freed extents, and succeeded after 1.3 times the I/O timeout. The promises permit that delay, and the simulator's bound does not.
-An expiry ahead of the need would hide the wait only if a write is smaller than half an extent.
+[A third one](bugs/write-waits-for-several-expiries.md) is open.
 
 Two mutations survived their first tests. The proof of a trim's keys was masked by the proof of the release that follows it. A group's hold never mattered, because the simulator delivers all cuts before any later write.
 

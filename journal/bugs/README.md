@@ -14,6 +14,7 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A restart during a failed switch of disks leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |
 | [A former disk does not return by itself](former-disk-is-no-part-of-a-quorum.md) | `ReplacedDiskTest.AdoptionAcceptsTheFormerDiskAsOneOfKDisks` |
 | [A copy to a much slower disk is cancelled](slow-copy-target-does-not-switch.md) | `SwitchHoldTest.SlowTargetBecomesTheMemberUnderLoad` |
+| [A write can take more than 5 s](write-waits-for-several-expiries.md) | `SnapshotSpaceTest.WriteThatNeedsSeveralExpiriesEndsInTime` |
 | [A standby interrupts the controller several times](slow-disks-starve-the-lease.md) | `SlowWriteStandbyTest.NeverPreemptsTheController` |
 | [A standby that fails during a takeover can cost one later failover](failed-takeover-costs-a-failover.md) | `FailoverTest.PromiseDeposesNoControllerOfANarrowSetWithPDeadMembers` |
 | [Slow senders can delay another volume's requests of over 2 MiB](one-tenant-stalls-another.md) | `test_almost_complete_payloads_do_not_hold_up_another_volume` |

@@ -1,5 +1,6 @@
 // The content of snapshots, their commands and their space (N3, N13).
 #include "simulator/snapshot_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -251,6 +252,19 @@ TEST(SnapshotSpaceTest, OnlySnapshotExpiresDuringAWrite) {
   set.wait_until_freed();
   EXPECT_EQ(set.get_status().free_bytes, kSnapshotExtentSize);
   set.verify_set();
+}
+
+// journal/bugs/write-waits-for-several-expiries.md
+TEST(SnapshotSpaceTest, WriteThatNeedsSeveralExpiriesEndsInTime) {
+  expect_known_bug("a request to host 1 took", [] {
+    SnapshotSet set;
+    for (int index = 0; index < 8; ++index) set.create_snapshot(set.volume, fmt::format("s{}", index));
+    set.create_full_volume();
+    set.set_delay_function([&](const OperationInfo& info) {
+      return info.is_write() && set.is_in_stripe_area(info) ? Duration(40ms) : Duration();
+    });
+    set.require_ok(set.write_blocks(set.volume, 0, 64));
+  });
 }
 
 TEST(SnapshotSpaceTest, VolumeThatExceedsItsReserveMostLosesASnapshot) {
