@@ -60,5 +60,4 @@ Two mutations survived their first tests. The proof of a trim's keys was masked 
 
 ## Not built
 
-- **Compaction.** A deleted snapshot's log stays while an older snapshot exists, and so do 7 bytes of the volume's entry.
-- **An index by address range.** The index of a snapshot that is being read has all later keys, and reads are refused beyond its memory limit.
+An index by address range. The index of a snapshot that is being read has all later keys, and reads are refused beyond its memory limit.
