@@ -58,9 +58,9 @@ The connections of each thread were not counted in those runs, and one attempt t
 2. Every busy thread sends its connections to that one, whose iterations then grow longer.
 3. A connection with a backlog is never idle, so it cannot leave. A new connection inherited the volume's thread.
 
-**`WorkerSelector` and `SurplusReadSelector` use the same measure,** so they can prefer a stalled thread too. The effect of that was not measured.
+`WorkerSelector` and `SurplusReadSelector` use the same measure. It [now includes](write-latency.md#each-change-by-itself) the current iteration or poll.
 
-A second attempt needs a utilization that includes the current iteration, a bound on the load that a thread accepts, and a return to the lane that does not wait for an idle connection.
+A second attempt also needs a bound on the load that a thread accepts, and a return to the lane that does not wait for an idle connection.
 It should be measured under `cpu_gaps` first.
 
 ## The home writers
