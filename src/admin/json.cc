@@ -20,7 +20,7 @@ namespace ecvol {
       is_rebuild_paused, pacer, pacer_limit, counters, former_drives, duplicate_disks, outage_cause,                   \
       members_file_error, undestageable_bytes
 // A controller of release 4.0.0 lacks these.
-#define ECVOL_NEWER_MEMBER_FIELDS server, rack
+#define ECVOL_NEWER_MEMBER_FIELDS server, rack, needs_spare
 #define ECVOL_NEWER_SET_FIELDS                                                                                      \
   rank, has_handed_over, tolerated_server_failure_count, tolerated_rack_failure_count, template_count, clone_count, \
       seconds_without_redundancy, total_seconds_without_redundancy, snapshot_count, expired_snapshot_count,         \

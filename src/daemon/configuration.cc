@@ -7,6 +7,7 @@
 #include <set>
 
 #include "daemon/configuration_keys.h"
+#include "daemon/drive_assignment.h"
 #include "drivers/system/system_connector.h"
 
 namespace ecvol {
@@ -79,6 +80,18 @@ Result<Assignment> parse_override(const std::string& text) {
                     strip_spaces(text.substr(separator_index + 1))};
 }
 
+Status validate_pod(const PodOptions& pod) {
+  for (const std::string& text : pod.drives) {
+    if (const Status status = parse_pod_drive(text).status(); !status.ok())
+      return make_error(status.code(), "pod.drives: {}", get_message(status));
+  }
+  for (const std::string& address : pod.controllers) {
+    if (const Status status = parse_host_port(address).status(); !status.ok())
+      return make_error(status.code(), "pod.controllers: {}", get_message(status));
+  }
+  return {};
+}
+
 Status validate_configuration(const Configuration& configuration) {
   const NbdTlsOptions& tls = configuration.nbd.tls;
   const EngineOptions& engine = configuration.engine;
@@ -113,6 +126,7 @@ Status validate_configuration(const Configuration& configuration) {
     if (std::ranges::count(configuration.controllers, address) > 1)
       return make_error(ErrorCode::kInvalidArgument, "controllers: {} is listed twice", address);
   }
+  ECVOL_RETURN_IF_ERROR(validate_pod(configuration.pod));
   const std::string& program = configuration.hook.program;
   if (!program.empty() && access(program.c_str(), X_OK) != 0) {
     return make_system_error(ErrorCode::kInvalidArgument, errno, fmt::format("hook.program '{}'", program));

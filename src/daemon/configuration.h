@@ -19,6 +19,13 @@ struct HookOptions {
   Duration timeout = 30s;
 };
 
+// The sets of a pod share its blank drives.
+struct PodOptions {
+  std::vector<std::string> drives;       // SERVER=nbd://HOST:PORT, for the used and the blank ones. It may be empty.
+  std::vector<std::string> controllers;  // The `http_address` of the other sets' controllers.
+  Duration server_timeout = 15min;       // A silent server's members are replaced after this time.
+};
+
 struct Configuration {
   std::vector<std::string> disks;
   std::string disk_psk_file;  // Empty connects to disk servers in plain text.
@@ -32,6 +39,7 @@ struct Configuration {
   Duration failback_delay = 60s;         // Zero disables the failback.
   spdlog::level::level_enum log_level = spdlog::level::info;
   HookOptions hook;
+  PodOptions pod;
   EngineOptions engine{.client_silence_timeout = 4s};
   ResourceOptions resources;
   NbdServerOptions nbd;

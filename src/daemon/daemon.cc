@@ -10,6 +10,7 @@
 #include "admin/health.h"
 #include "base/task_group.h"
 #include "daemon/admin_api.h"
+#include "daemon/drive_borrower.h"
 #include "daemon/hand_over.h"
 #include "daemon/health_monitor.h"
 #include "daemon/http_server.h"
@@ -127,6 +128,7 @@ class Daemon {
   std::optional<ExportProvider> export_provider_;
   std::unique_ptr<NbdServer> nbd_server_;
   std::optional<HandOverCoordinator> hand_over_coordinator_;
+  std::optional<DriveBorrower> drive_borrower_;
   std::optional<AdminApi> admin_api_;
   std::optional<ServiceNotifier> notifier_;
   std::unique_ptr<HttpServer> admin_server_;
@@ -142,6 +144,7 @@ Daemon::~Daemon() {
   remote_admin_server_.reset();
   monitoring_server_.reset();
   hand_over_coordinator_.reset();
+  drive_borrower_.reset();
   threads_.stop_threads();
 }
 
@@ -201,6 +204,13 @@ Status Daemon::start_services() {
     monitoring_server_->start_serving(*std::move(monitoring_listener));
   }
   hand_over_coordinator_.emplace(configuration_, *controller_, threads_.get_service_loop(), event_log_);
+  const auto get_pod_options = [this] {
+    const std::lock_guard lock(reload_mutex_);
+    return loaded_configuration_.pod;
+  };
+  drive_borrower_.emplace(
+      BorrowerDependencies{*controller_, connector_, event_log_, threads_.get_service_loop(), get_pod_options},
+      configuration_.engine);
   start_admin_server(*std::move(admin_listener), nbd_address);
   if (remote_admin_server_) remote_admin_server_->start_serving(*std::move(remote_admin_listener));
 

@@ -25,6 +25,22 @@ size_t count_controllers(const Fleet& fleet, const std::string& server) {
   return count;
 }
 
+ControllerSettings list_pod_settings(const Fleet& fleet, const FleetSet& set) {
+  std::vector<std::string> drives;
+  for (const FleetServer& server : fleet.servers) {
+    if (server.pod != set.pod) continue;
+    for (const auto& [port, device] : server.drives)
+      drives.push_back(server.name + "=" + server.format_disk_address(port));
+  }
+  std::vector<std::string> controllers;
+  for (const FleetSet& other : fleet.sets) {
+    if (other.pod != set.pod || other.name == set.name) continue;
+    for (const FleetController& controller : other.controllers)
+      controllers.push_back(format_host_port(controller.get_http_address()));
+  }
+  return {{"disk_psk_file", fleet.disk_psk_file.string()}, {"pod.drives", drives}, {"pod.controllers", controllers}};
+}
+
 std::string format_settings(const ControllerSettings& settings) {
   std::string text(kGeneratedFileHeader);
   const auto append_part = [](std::string* key, const std::string& part) { *key += format_toml_key(part); };
@@ -53,7 +69,7 @@ ControllerSettings list_controller_settings(const Fleet& fleet, const FleetSet& 
                                  {"tls.ca_file", credentials.ca_file},
                                  {"tls.certificate_file", credentials.certificate_file},
                                  {"tls.key_file", credentials.key_file}};
-  if (!set.pod.empty()) settings["disk_psk_file"] = fleet.disk_psk_file.string();
+  if (!set.pod.empty()) settings.merge(list_pod_settings(fleet, set));
   if (count_controllers(fleet, controller.server) > 1) settings["resources.pin_threads"] = "false";
   for (const ControllerSettings* const overrides : {&fleet.settings, &set.settings}) {
     for (const auto& [key, value] : *overrides) settings[key] = value;

@@ -20,7 +20,7 @@ LONGEST_TEST_NAMES = ("test_real_geometry_recovers", "test_run_measures_the_head
 CPU_BOUND_MODULE_NAMES = ("test_benchmark", "test_campaign", "test_corruption_under_load", "test_demo",
                           "test_fleet", "test_hand_over", "test_http_limits", "test_local_drives", "test_order_wait",
                           "test_overload", "test_real_size", "test_record_machines", "test_scale", "test_servers",
-                          "test_slow_link", "test_standby", "test_tenant_isolation")
+                          "test_shared_drives", "test_slow_link", "test_standby", "test_tenant_isolation")
 MIN_EXCLUSIVE_CPU_COUNT = 2
 SHARED_GROUP_CPU_COUNT = 4
 

@@ -51,6 +51,7 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
     cluster.controller_arguments.push_back(fmt::format("--set=engine.spare_timeout={}us", options.spare_timeout / 1us));
   }
   if (options.has_servers) {
+    cluster.controller_arguments.emplace_back("--set=pod.drives=");  // The campaign assigns the extra disks itself.
     cluster.server_count = cluster.data_count + cluster.parity_count + cluster.extra_disk_count;
     // The campaign's commands need the controller that it has just found, so it chooses the times of the hand-overs.
     cluster.controller_arguments.emplace_back("--set=failback_delay=0");

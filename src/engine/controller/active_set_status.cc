@@ -75,6 +75,7 @@ SetStatus ActiveSet::get_status() const {
     for (const RowMark mark : kDefectMarks) member.repairable_bytes += validity_.count_marks(index, mark) * kBlockSize;
     const Member& state = view->slots[index].member;
     member.latency_seconds = to_seconds(view->slots[index].latency.mean);
+    member.needs_spare = view->members_needing_spare.contains(index);
     member.is_slow = view->slots[index].latency.is_slow;
     member.model = state.get_drive_identity().model;
     member.serial_number = state.get_drive_identity().serial_number;

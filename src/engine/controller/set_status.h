@@ -53,6 +53,7 @@ struct MemberStatus {
   std::string reason;  // Why the member is not in sync.
   bool is_reachable = false;
   bool is_offline = false;          // By the operator's request.
+  bool needs_spare = false;         // It is given up, and a spare may replace it.
   std::string former_address;       // A replaced disk that the set has not released. It is used whenever it answers.
   std::string incoming_address;     // Set while a working disk is copied; `rebuild` then describes the copy.
   std::string incoming_disk_uuid;   // Changes, and the copy starts again, if that disk comes back empty.

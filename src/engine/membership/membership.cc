@@ -291,6 +291,9 @@ std::shared_ptr<const MembershipView> Membership::make_view() const {
   const auto view = std::make_shared<MembershipView>(table_.state, committed_, table_.slots, spares_.get_problems());
   view->redundancy_timer = redundancy_timer_;
   view->is_rebuild_held = is_rebuild_held();
+  for (const uint32_t member : table_.layout.get_all_members()) {
+    if (is_in_service_ && spares_.needs_spare(member)) view->members_needing_spare.insert(member);
+  }
   // The status shows a switch until its end is committed.
   if (view->current.pending_switches.empty()) view->current.pending_switches = committed_.pending_switches;
   return view;

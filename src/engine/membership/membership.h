@@ -26,6 +26,7 @@ struct MembershipView {
   std::map<std::string, std::string> spare_problems;
   RedundancyTimer redundancy_timer{};
   bool is_rebuild_held = false;
+  BitMask members_needing_spare{};
 };
 
 // Belongs to the control thread, except for get_view().

@@ -24,6 +24,7 @@ class SparePool {
   Task<Status> remove_spare(std::string address);
   // Why each spare that failed its last probe is unusable, by address.
   std::map<std::string, std::string> get_problems() const;
+  bool needs_spare(uint32_t member) const;
 
  private:
   struct Spare {
@@ -47,7 +48,6 @@ class SparePool {
   // The caller holds the change lock, so that the reservation disturbs no claim of the same disk.
   Task<Result<ReservedSpare>> reserve_spare(std::string address);
   Task<Status> check_spare(std::string address);
-  bool needs_spare(uint32_t member) const;
   // The usable spare whose server has the fewest other members. Fails with kNotFound if none is usable, and with the
   // reason if the limit of each one's server forbids it.
   Result<std::string> choose_spare(uint32_t member) const;
