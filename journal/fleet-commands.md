@@ -34,5 +34,5 @@ The file lists each set's drives and controllers, and `fleet plan` only prints t
 | All sets answer | 1.13 to 1.43 | 0.86 to 1.01 |
 | One set is paused and one is killed | 2.14 to 2.49 | 1.94 to 2.18 |
 
-A set that is down costs the timeout, which was 1.5 s in these runs, and is now 1.2 s. A hung standby costs nothing, because the first active controller's answer cancels the other requests.
+A set that is down costs the timeout, which was 1.5 s in these runs. With 1.2 s, and a load average of 38, the two cases took 0.36 to 0.42 s and 1.55 to 1.59 s. A hung standby costs nothing, because the first active controller's answer cancels the other requests.
 An agent's open by name and one write took 0.4 s, and 1.4 s with those two sets down.
