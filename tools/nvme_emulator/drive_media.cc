@@ -13,6 +13,7 @@ namespace ecvol {
 namespace {
 
 using BlockBytes = std::array<uint8_t, kBlockSize>;
+constexpr BlockBytes kZeroBytes{};
 
 MutableBytes map_whole_file(const std::string& path) {
   const int file = open(path.c_str(), O_RDWR | O_CLOEXEC);
@@ -72,7 +73,12 @@ void DriveMedia::read_bytes(uint64_t offset, MutableBytes buffer) const {
          : copy_like_dma(buffer.data(), mapped_file_.subspan(offset, buffer.size()));
 }
 
-// A long read copies cold zeros, which costs as much as cold media, and then replaces the other blocks.
+std::vector<uint64_t> DriveMedia::list_nonzero_blocks(uint64_t offset, uint64_t length) const {
+  const StoreLock lock(state_);
+  return store_->list_nonzero_blocks(offset, length);
+}
+
+// A long read copies its zeros from cold memory, which costs as much as cold media.
 void DriveMedia::read_compact_bytes(uint64_t offset, MutableBytes buffer) const {
   const auto read_block = [&](uint64_t block_offset) {
     const uint64_t length = std::min(kBlockSize, offset + buffer.size() - block_offset);
@@ -88,23 +94,28 @@ void DriveMedia::read_compact_bytes(uint64_t offset, MutableBytes buffer) const 
     for (uint64_t start = 0; start < buffer.size(); start += kBlockSize) read_block(offset + start);
     return;
   }
-  copy_like_dma(buffer.data(), zeros.subspan(offset % (zeros.size() - buffer.size()), buffer.size()));
-  finish_copies();
-  std::vector<uint64_t> data_offsets;
-  {
-    const StoreLock lock(state_);
-    data_offsets = store_->list_nonzero_blocks(offset, buffer.size());
+  const Bytes source = zeros.subspan(offset % (zeros.size() - buffer.size()), buffer.size());
+  uint64_t start = 0;
+  for (const uint64_t data_offset : list_nonzero_blocks(offset, buffer.size())) {
+    copy_like_dma(buffer.data() + start, source.subspan(start, data_offset - offset - start));
+    read_block(data_offset);
+    start = data_offset - offset + kBlockSize;
   }
-  std::ranges::for_each(data_offsets, read_block);
+  copy_like_dma(buffer.data() + start, source.subspan(start));
 }
 
 void DriveMedia::write_bytes(uint64_t offset, Bytes data) const {
   if (!store_) return copy_like_dma(mapped_file_.data() + offset, data);
+  // All threads write to a replacement at once, and a block that stays zero needs no lock.
+  const bool is_long = data.size() > kBlockSize && (offset | data.size()) % kBlockSize == 0;
+  const std::vector<uint64_t> data_offsets =
+      is_long ? list_nonzero_blocks(offset, data.size()) : std::vector<uint64_t>();
   for (uint64_t start = 0; start < data.size(); start += kBlockSize) {
     // The copy takes the cache misses outside the lock.
     const uint64_t length = std::min(kBlockSize, data.size() - start);
     BlockBytes block;
     std::memcpy(block.data(), data.data() + start, length);
+    if (is_long && block == kZeroBytes && !std::ranges::binary_search(data_offsets, offset + start)) continue;
     const StoreLock lock(state_);
     check_store_status(store_->write_bytes(offset + start, std::span(block).first(length)));
   }
@@ -114,7 +125,7 @@ void DriveMedia::zero_bytes(uint64_t offset, uint64_t length) const {
   if (!store_) return void(std::memset(mapped_file_.data() + offset, 0, length));
   const StoreLock lock(state_);
   for (const uint64_t data_offset : store_->list_nonzero_blocks(offset, length))
-    check_store_status(store_->write_bytes(data_offset, BlockBytes{}));
+    check_store_status(store_->write_bytes(data_offset, kZeroBytes));
 }
 
 }  // namespace ecvol

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "tools/disk_server/compact_store.h"
 #include "tools/nvme_emulator/drive_state.h"
@@ -24,6 +25,7 @@ class DriveMedia {
   void zero_bytes(uint64_t offset, uint64_t length) const;
 
  private:
+  std::vector<uint64_t> list_nonzero_blocks(uint64_t offset, uint64_t length) const;
   void read_compact_bytes(uint64_t offset, MutableBytes buffer) const;
 
   const uint64_t size_;
