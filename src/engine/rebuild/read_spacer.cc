@@ -9,8 +9,9 @@ namespace {
 constexpr double kRateFactor = 1.2;
 // It falls by at most this factor in an interval, so that a stall does not slow down the windows after it.
 constexpr double kMinDecayFactor = 0.95;
-// No window waits for longer, so a rate that is too low cannot hold back the windows of a higher limit.
-constexpr Duration kMaxDelay = 4ms;
+// The gaps shrink as the delay approaches this, so a rate that is too low cannot hold back the windows of a higher
+// limit.
+constexpr Duration kMaxDelay = 8ms;
 
 }  // namespace
 
@@ -22,10 +23,10 @@ void ReadSpacer::add_interval(uint64_t byte_count, Duration duration) {
 TimePoint ReadSpacer::reserve_start_time(uint64_t byte_count, TimePoint now) {
   const double rate = bytes_per_second_;
   if (rate == 0) return now;
-  const auto gap = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(std::min(static_cast<double>(byte_count) / rate, to_seconds(kMaxDelay))));
+  const double gap_fraction = std::min(static_cast<double>(byte_count) / rate / to_seconds(kMaxDelay), 1.0);
   for (TimePoint next_time = next_start_time_.load();;) {
     const TimePoint start_time = std::clamp(next_time, now, now + kMaxDelay);
+    const auto gap = std::chrono::duration_cast<Duration>(gap_fraction * (now + kMaxDelay - start_time));
     if (next_start_time_.compare_exchange_weak(next_time, start_time + gap)) return start_time;
   }
 }

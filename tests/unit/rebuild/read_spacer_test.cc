@@ -32,7 +32,12 @@ TEST_F(ReadSpacerTest, GroupIsSpacedALittleFasterThanTheRecentRate) {
   const Duration gap = measure_gap();
   EXPECT_GT(gap, 65us);
   EXPECT_LT(gap, 95us);
-  EXPECT_EQ(spacer_.reserve_start_time(kWindowSize, now_), now_ + 2 * gap);
+  // A whole limit of windows is ready at once after a measurement of the baselines.
+  TimePoint previous_time = now_ + gap;
+  for (int index = 0; index < 60; ++index) {
+    const TimePoint start_time = spacer_.reserve_start_time(kWindowSize, now_);
+    EXPECT_GT(start_time - std::exchange(previous_time, start_time), gap / 2) << "index=" << index;
+  }
 }
 
 TEST_F(ReadSpacerTest, RateSurvivesAStallAndFollowsALastingChange) {
@@ -49,8 +54,8 @@ TEST_F(ReadSpacerTest, RateSurvivesAStallAndFollowsALastingChange) {
 TEST_F(ReadSpacerTest, DelayIsBoundedAfterALongStall) {
   spacer_.add_interval(100 * kWindowSize, 10ms);
   for (int count = 0; count < 2000; ++count) spacer_.add_interval(0, 10ms);
-  EXPECT_EQ(measure_gap(), 4ms);
-  EXPECT_EQ(spacer_.reserve_start_time(kWindowSize, now_), now_ + 4ms);
+  EXPECT_EQ(measure_gap(), 8ms);
+  EXPECT_EQ(spacer_.reserve_start_time(kWindowSize, now_), now_ + 8ms);
 }
 
 }  // namespace
