@@ -377,7 +377,7 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
 }
 
 bool Pacer::is_share_suspended() const {
-  return is_destage_behind_ && has_redundancy_ && !is_share_enforced_;
+  return ((is_destage_behind_ && has_redundancy_) || is_checksum_log_nearly_full_) && !is_share_enforced_;
 }
 
 // Backlogs that last for most of the time are due to the load alone, which must not stop a rebuild (R5).
@@ -452,8 +452,14 @@ void Pacer::adapt_limit(const Interval& interval) {
     limit = "disks";
   }
 
+  // A full log would stop the tenants' writes.
+  if (is_checksum_log_nearly_full_ && factor > kDecreaseFactor)
+    std::tie(factor, limit) = std::pair(kDecreaseFactor, "checksum_log");
+
   // The rate is about proportional to the limit. A window transfers its size on k + 1 disks.
-  const double floor_bytes = static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
+  const double floor_bytes = is_checksum_log_nearly_full_
+                                 ? 0
+                                 : static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
   const double share_ratio = interval.has_only_scrub || is_share_suspended() ? 0 : kShareRatio;
   const double share_bytes =
       recent_tenant_bytes_ * share_ratio * (has_redundancy_ ? 1 : 2) / (context_.layout.data_count + 1);
@@ -471,10 +477,6 @@ void Pacer::adapt_limit(const Interval& interval) {
     const bool is_reachable = required_factor <= std::min(safe_factor, kFastIncreaseFactor);
     limit = !is_reachable ? "disks" : floor_bytes > share_bytes ? "floor" : "share";
   }
-
-  // A full log would stop the tenants' writes.
-  if (is_checksum_log_nearly_full_ && factor > kDecreaseFactor)
-    std::tie(factor, limit) = std::pair(kDecreaseFactor, "checksum_log");
 
   if (factor < 1) is_slow_start_ = false;
   const double previous_limit = in_flight_limit_;

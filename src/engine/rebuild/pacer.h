@@ -3,11 +3,11 @@
 // A limit on bytes in flight needs no knowledge of the hardware: the rate follows from how fast the disks, their link
 // and the CPUs complete the windows, and falls at once when tenants take more of them. In order of priority:
 //   1. The windows' queueing delay stays far below the lease, so no checkpoint waits for long behind them (R4).
-//   2. The rate stays below the operator's cap, and leaves the checksum table's merge enough to keep its log from
-//   filling.
+//   2. The rate stays below the operator's cap.
 //   3. The rebuild gets the operator's floor, and a share of all bytes that the disks transfer (R5). A scrub gets
-//      only the floor. A backlog of the destage suspends the share for a limited time.
-//   4. The tenants' latency stays within its target, and the destage keeps up.
+//      only the floor. A backlog of the destage or a nearly full checksum log suspends the share for a limited time,
+//      and the log also suspends the floor.
+//   4. The tenants' latency stays within its target, and the destage and the checksum table's merge keep up.
 // journal/pacer.md has the measurements.
 #pragma once
 
