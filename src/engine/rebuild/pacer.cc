@@ -333,12 +333,9 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
   // By how much the share of slow requests exceeds what the targets, multiplied by `scale`, allow.
   const auto get_excess_share = [&](double scale) {
     const double factor = kBaselineFactor * tolerance * scale;
-    // With local drives the windows use no lane's thread, so they delay all lanes alike. A few slow requests are then
-    // due to a stall of one thread, which a slower rebuild would not prevent.
-    const double tail_share = are_members_local_ ? 0 : monitor_.get_share_above_baseline(factor * kTailFactor);
-    return std::min(
-        monitor_.get_share_above(std::chrono::duration_cast<Duration>(goal * scale)) - kMaxShareAboveGoal,
-        std::max(monitor_.get_share_above_baseline(factor) - kMaxShareAboveBaseline, tail_share - kMaxTailShare));
+    return std::min(monitor_.get_share_above(std::chrono::duration_cast<Duration>(goal * scale)) - kMaxShareAboveGoal,
+                    std::max(monitor_.get_share_above_baseline(factor) - kMaxShareAboveBaseline,
+                             monitor_.get_share_above_baseline(factor * kTailFactor) - kMaxTailShare));
   };
   // A few requests say little about a quantile, so they change the limit by little.
   const auto weight_factor = [&](double full_factor) {
