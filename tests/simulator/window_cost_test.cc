@@ -200,6 +200,12 @@ TEST(TableRebuildTest, UnusedRowsAreCheckedWithOnlyKSources) {
   ASSERT_GE(read_counts.size(), 2 * kRegionCount);
   for (const auto& [block, read_count] : read_counts) EXPECT_EQ(read_count, 4) << "block=" << block;
 
+  // A copy of a working disk reads every member of an unused row, its source included.
+  read_counts.clear();
+  const std::string target_address = set.get_cluster().get_address(set.replace_member(3));
+  set.wait_until([&](const SetStatus& status) { return status.members[3].address == target_address; });
+  EXPECT_GE(std::ranges::count_if(read_counts, [](const auto& entry) { return entry.second == 6; }), kRegionCount);
+
   // Four of the five survivors are sources, so one of these blocks reaches the decoder and fails its check.
   for (const auto& [block, read_count] : read_counts) {
     for (const uint32_t member : {0, 2}) {

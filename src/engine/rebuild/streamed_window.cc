@@ -9,8 +9,9 @@
 namespace ecvol {
 namespace {
 
-bool can_check_row(const std::optional<RowChecksums>& checksums) {
-  return checksums && (checksums->can_verify() || checksums->check == RowCheck::kUnused);
+// An unused row may hold any codeword. A mirror needs its primary's, because no scrub compares the two.
+bool can_check_row(const std::optional<RowChecksums>& checksums, bool has_mirror_target) {
+  return checksums && (checksums->can_verify() || (checksums->check == RowCheck::kUnused && !has_mirror_target));
 }
 
 // An unused row of the table has never been written, or holds an earlier write version. A wrong source would make a
@@ -89,7 +90,10 @@ Task<> StreamedWindow::load_checksums() {
   std::vector<uint64_t> rows(rows_.get_count());
   std::iota(rows.begin(), rows.end(), rows_.begin);
   checksums_ = co_await read_checksums(array_, channels_, rows);
-  is_abandoned_ |= !std::ranges::all_of(checksums_, can_check_row);
+  const bool has_mirror_target =
+      std::ranges::any_of(targets_, [](const WindowTarget& target) { return target.slot != target.member; });
+  is_abandoned_ |= !std::ranges::all_of(
+      checksums_, [has_mirror_target](const auto& checksums) { return can_check_row(checksums, has_mirror_target); });
   if (is_abandoned_) co_return answered_.notify_all();
   for (const auto& [location, hash] : early_blocks_) {
     // The general window checks a row of the table that shares its window with rows of volumes.
