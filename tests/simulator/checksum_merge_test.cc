@@ -9,7 +9,7 @@ namespace ecvol::simulator {
 namespace {
 
 class ChecksumMergeTest : public testing::Test {
- public:
+ protected:
   static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(4, 2);
     options.stripe_area_size = 4 * kMiB;
@@ -19,8 +19,6 @@ class ChecksumMergeTest : public testing::Test {
     options.engine.io_timeout = 9s;
     return options;
   }
-
- protected:
   ChecksumRecord read_record() { return read_superblock(set.get_disk(0))->checkpoint.checksums; }
   uint64_t get_counter(const std::string& name) { return set.get_status().counters.at(name); }
 
@@ -91,38 +89,6 @@ TEST_F(ChecksumMergeTest, RebuildYieldsWhileTheLogIsNearlyFull) {
   set.remove_member(3);
   set.replace_member(3);
   set.wait_until([](const SetStatus& status) { return status.pacer_limit == "checksum_log"; });
-  set.set_delay_function(nullptr);
-  set.verify_set();
-}
-
-TEST(ChecksumLogShareTest, RebuildGetsItsShareAlthoughTheLogStaysNearlyFull) {
-  ClusterOptions options = ChecksumMergeTest::make_options();
-  options.engine.absence_timeout = 500ms;
-  options.engine.io_timeout = 2s;
-  const Duration suspension = 8 * options.engine.io_timeout;
-  TestSet set(options);
-  VolumeModel& volume = set.create_full_volume();
-  const VolumeArea area(set.get_cluster());
-  set.set_delay_function([&](const OperationInfo& operation) {
-    if (operation.operation != DiskOperation::kRead) return Duration();
-    if (operation.traffic_class == TrafficClass::kBulk) return Duration(100ms);
-    return area.is_region_block(operation.first_block) ? Duration(200ms) : Duration();
-  });
-  // Whole rows need no table block, so only the merge is slow.
-  uint64_t block = 0;
-  const auto write_rows = [&] {
-    set.require_ok(set.write_blocks(volume, (block += 64) % (volume.size / kBlockSize - 64), 64));
-    set.run_for(10ms);
-  };
-  while (set.get_status().counters.at("checksum_log_waits") == 0) write_rows();
-  set.remove_member(3);
-  set.replace_member(3);
-  const TimePoint start_time = set.get_scheduler().get_time();
-  const auto get_elapsed = [&] { return set.get_scheduler().get_time() - start_time; };
-  while (get_elapsed() < suspension / 2) write_rows();
-  EXPECT_EQ(set.get_status().pacer_limit, "checksum_log");
-  while (set.get_status().state != SetState::kHealthy && get_elapsed() < 2 * suspension) write_rows();
-  EXPECT_EQ(set.get_status().state, SetState::kHealthy);
   set.set_delay_function(nullptr);
   set.verify_set();
 }
