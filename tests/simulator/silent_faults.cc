@@ -75,9 +75,11 @@ Task<> FaultInjector::disturb_writes(WriteFault::Kind kind, std::string name) {
 // Ends the fault with a scrub, which must leave no wrong block in the rows of the catalog and the volumes.
 Task<> FaultInjector::repair_corruption(SimulatedDisk& disk) {
   // A replacement becomes the target of a copy if its former disk returns, and a scrub reads no such target.
-  const auto can_be_copy_target = [&](const MemberStatus& member) {
-    const std::string& address = member.former_address.empty() ? member.incoming_address : member.address;
+  const auto is_disk = [&](const std::string& address) {
     return !address.empty() && &cluster_.get_disk(address) == &disk;
+  };
+  const auto can_be_copy_target = [&](const MemberStatus& member) {
+    return is_disk(member.incoming_address) || (!member.former_address.empty() && is_disk(member.address));
   };
   co_await wait_until([&] { return std::ranges::none_of(monitor_.get_status().members, can_be_copy_target); },
                       "the end of the rebuild of " + disk.get_name());
