@@ -100,7 +100,10 @@ After these changes, on Intel under the uniform load:
 | Latency at the quantile | 298, 555 | 372, 1,000 |
 
 1. **The drives' queues** are over half of the tail in a rebuild, and the foreground loop a quarter. The healthy 157 µs match a home write round of 32 blocks.
-   In a rebuild the stage is about 570 µs at the p99 and at the p99.9 alike, which suggests bursts of one size. Whether those are windows or larger home write rounds was not measured.
+   In a rebuild the stage is about 570 µs at the p99 and at the p99.9 alike.
+   In one series, 2,000 fragments that waited over 400 µs had on average 364 µs of small writes ahead of them, 137 of large reads, 85 of small reads and 11 of large writes.
+   **So the home write rounds, which grow with their queue, probably matter more than the windows.** Rounds of at most 32 blocks had a p50 of 395 for 448 µs there, and a p90 of 651 for 766.
+   That series had 0.28 CPUs of steal, so its p99 says nothing, and such a bound also limits the sustained rate. It is the next thing to try.
 2. **The limit of 5 bytes** costs the wait for five writes and nine commands for each record. Without it, the healthy p50 was a third lower.
 3. **On EPYC the foreground threads are nearly saturated.** They are 88% busy in a rebuild, and its p99 was 1.5 to 3 ms. The kernel and the bed's charge take half of their time, and only one function of the project has over 2%.
 4. **A volume is still tied to one thread.** At 150,000 writes/s that does not decide the result: in a rebuild at the same pace, the skewed and the uniform p99 were 0.87 and 0.86 ms on Intel, and 1.8 and 2.4 on EPYC.
@@ -108,3 +111,5 @@ After these changes, on Intel under the uniform load:
    Two skewed series with small disks had single stalls of 40 to 55 ms, whose cause was not found.
 5. **`cpu_gaps` has 6.3 ms on Intel and 7.3 on EPYC,** against a target of 5. A write waits out the rest of a gap of up to 5 ms on its own thread or its emulator thread, and then for that thread's backlog.
    `boot_storm` had 1.8 to 2.9 ms on Intel. On EPYC it had 5.8 ms in a rebuild, and 13 ms before it.
+
+One run of each distribution with all changes had that steal too: 1.63 GB/s at 1.6 ms and 4.92 bytes under the uniform load, and 2.06 GB/s at 3.2 ms and 4.43 bytes under the skewed one. `request_cpu_us` was 62 and 55.
