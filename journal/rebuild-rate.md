@@ -87,6 +87,25 @@ With the faster copy and without the rule for the slowest 2%, three runs alterna
 
 Twelve threads of that guest read 80 GB/s together, or copy 56. A rebuild at 2.2 GB/s makes the emulator copy 24 GB/s and the decoder read 22, so memory is the likely limit once the emulator is not.
 
+## The last series
+
+Three runs of each commit on Emerald Rapids, one series after the other. Neither had a quiet host, so **they confirm no gain and rule out no regression of the tail**.
+No block was wrong, and no request failed.
+
+```
+ecvol-bench run --local-drives --runs 3 --healthy 1s --cycles 3500ms --duration 1ms --skip-read-back --scenarios rebuild,idle_rebuild
+```
+
+| GB/s; write p99, ms | 9aae819, with 1.58 CPUs of steal | 84a2f42, with 0.15 |
+|---|---|---|
+| Uniform | 1.88, 0.63, 0.75; 7.7, 18, 11 | 1.40, 1.43, 1.61; 12, 1.2, 6.3 |
+| Skewed | 1.88, 1.58, 0.80; 12, 7.1, 8.7 | 1.76, 1.85, 2.12; 5.6, 1.5, 1.2 |
+| No load | 3.13, 2.65, 2.85 | 2.89, 3.19, 3.07 |
+| Core-seconds for each GB without load | 2.5, 2.8, 2.8 | 3.0, 2.5, 2.7 |
+
+The quiet rebuilds with default settings gave 2.33, 2.27 and 1.94 GB/s at 0.98, 0.97 and 1.34 ms. A later build, on the bed with the sequential copy, gave 2.08 and 2.07 at 1.02.
+Both lacked the rule for the slowest 2%, with which an earlier quiet run gave 2.03 at 1.15, and without it 1.92 at 1.41.
+
 ## A log that stays nearly full
 
 In a whole rebuild under 3 to 5 CPUs of steal, the rebuild stood still for 210 s while the checksum log was nearly full. That rule of the pacer overrode the share without a bound, against R5.
