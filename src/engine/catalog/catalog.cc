@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "engine/catalog/handle_request.h"
 #include "engine/catalog/volume_name.h"
 #include "engine/catalog/writer_upgrade.h"
 
@@ -34,33 +35,19 @@ class VolumeHandle final : public Volume {
   uint64_t get_size() const override { return state_->get_size(); }
   Executor& get_executor() const override { return state_->get_executor(); }
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration) override {
-    return run_request(state_->read_bytes(offset, buffer, queue_duration));
+    return run_handle_request(scope_, *state_, state_->read_bytes(offset, buffer, queue_duration));
   }
   Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration) override {
-    return run_request(state_->write_bytes(offset, data, queue_duration));
+    return run_handle_request(scope_, *state_, state_->write_bytes(offset, data, queue_duration));
   }
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) override {
-    return run_request(state_->write_zeroes(offset, length, queue_duration));
+    return run_handle_request(scope_, *state_, state_->write_zeroes(offset, length, queue_duration));
   }
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
-    return run_request(state_->get_allocation(offset, length));
+    return run_handle_request(scope_, *state_, state_->get_allocation(offset, length));
   }
 
  private:
-  template <typename T>
-  Task<T> run_request(Task<T> request) {
-    if (&Executor::get_current() == &get_executor()) {
-      // The request itself fails if the scope is stopped.
-      SharedEntry& scope_entry = state_->get_scope_entry();
-      scope_entry.add_user();
-      const absl::Cleanup leave = [&] { scope_entry.remove_user(); };
-      co_return co_await request;
-    }
-    const auto scope_entry = scope_.get_tasks().enter();
-    if (scope_.is_stopped()) co_return absl::AbortedError("the controller is no longer active");
-    co_return co_await run_on(get_executor(), std::move(request));
-  }
-
   const std::shared_ptr<void> owner_;
   Scope& scope_;
   const std::string identity_;

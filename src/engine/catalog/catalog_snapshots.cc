@@ -5,6 +5,7 @@
 #include "base/archive.h"
 #include "base/units.h"
 #include "engine/catalog/catalog.h"
+#include "engine/catalog/handle_request.h"
 #include "engine/catalog/volume_name.h"
 
 namespace ecvol {
@@ -25,28 +26,23 @@ class SnapshotHandle final : public Volume {
   uint64_t get_size() const override { return snapshot_.size; }
   Executor& get_executor() const override { return state_->get_executor(); }
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration) override {
-    return run_request(state_->read_snapshot(snapshot_, offset, buffer, queue_duration));
+    return run_handle_request(scope_, *state_, state_->read_snapshot(snapshot_, offset, buffer, queue_duration));
   }
   Task<Status> write_bytes(uint64_t, Bytes, Duration) override { return refuse_write(); }
   Task<Status> write_zeroes(uint64_t, uint64_t, Duration) override { return refuse_write(); }
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
-    return run_request(state_->get_snapshot_allocation(snapshot_, offset, length));
+    return run_handle_request(scope_, *state_, state_->get_snapshot_allocation(snapshot_, offset, length));
   }
   Task<Result<std::vector<ChangeRun>>> get_changes(std::string earlier_name, uint64_t offset,
                                                    uint64_t length) override {
     const auto log_id = earlier_log_ids_.find(earlier_name);
-    return run_request(
+    return run_handle_request(
+        scope_, *state_,
         state_->get_snapshot_changes(snapshot_, log_id != earlier_log_ids_.end() ? log_id->second : 0, offset, length));
   }
 
  private:
   static Task<Status> refuse_write() { co_return absl::PermissionDeniedError("a snapshot is read-only"); }
-  template <typename T>
-  Task<T> run_request(Task<T> request) {
-    const auto scope_entry = scope_.get_tasks().enter();
-    if (scope_.is_stopped()) co_return absl::AbortedError("the controller is no longer active");
-    co_return co_await run_on(get_executor(), std::move(request));
-  }
 
   const std::shared_ptr<void> owner_;
   Scope& scope_;
