@@ -29,8 +29,19 @@ std::map<std::string, uint32_t> count_other_members(const std::vector<PodDrive>&
   return counts;
 }
 
-void add_lost_members(const std::vector<PodDrive>& drives, const SetStatus& set,
-                      std::optional<uint32_t> requested_index, std::vector<LostMember>& lost_members) {
+std::set<std::string> list_answering_servers(const std::vector<PodDrive>& drives, const std::vector<SetStatus>& sets) {
+  std::set<std::string> servers;
+  for (const SetStatus& set : sets) {
+    for (const MemberStatus& member : set.members) {
+      if (member.is_reachable) servers.insert(find_drive_server(drives, member.address));
+    }
+  }
+  return servers;
+}
+
+void add_lost_members(const std::vector<PodDrive>& drives, const std::set<std::string>& answering_servers,
+                      const SetStatus& set, std::optional<uint32_t> requested_index,
+                      std::vector<LostMember>& lost_members) {
   if (set.state == SetState::kUnavailable) return;
   uint32_t redundancy = set.tolerated_failure_count;
   std::vector<const MemberStatus*> members;
@@ -44,7 +55,10 @@ void add_lost_members(const std::vector<PodDrive>& drives, const SetStatus& set,
     }
   }
   for (const MemberStatus* const member : members) {
-    lost_members.push_back({.priority = {redundancy++, !member->needs_spare, set.set_uuid, member->index},
+    // A silent server may be rebooting, and its members wait for far longer than a dead drive.
+    const bool may_return =
+        !member->needs_spare || !answering_servers.contains(find_drive_server(drives, member->address));
+    lost_members.push_back({.priority = {redundancy++, may_return, set.set_uuid, member->index},
                             .is_requested = member->index == requested_index,
                             .parity_count = set.parity_count,
                             .other_member_counts = count_other_members(drives, set, member->index)});
@@ -100,8 +114,11 @@ std::optional<PodDrive> assign_blank_drive(const std::vector<PodDrive>& pod_driv
                                            const std::vector<PodDrive>& blank_drives,
                                            const std::vector<SetStatus>& sets, uint32_t member) {
   std::vector<LostMember> lost_members;
-  for (size_t index = 0; index < sets.size(); ++index)
-    add_lost_members(pod_drives, sets[index], index == 0 ? std::optional(member) : std::nullopt, lost_members);
+  const std::set<std::string> answering_servers = list_answering_servers(pod_drives, sets);
+  for (size_t index = 0; index < sets.size(); ++index) {
+    add_lost_members(pod_drives, answering_servers, sets[index], index == 0 ? std::optional(member) : std::nullopt,
+                     lost_members);
+  }
   std::ranges::sort(lost_members, {}, &LostMember::priority);
   DriveMatching matching{blank_drives};
   for (LostMember& lost : lost_members) {

@@ -48,6 +48,14 @@ TEST_F(DriveAssignmentTest, SetWithTheLeastRedundancyGetsTheLastDrive) {
   EXPECT_EQ(assign_server(blank_drives, {degraded, critical}, 0), "s6");
 }
 
+TEST_F(DriveAssignmentTest, DeadDrivePrecedesTheMemberOfASilentServer) {
+  const SetStatus rebooting = make_set("a", {1, 2, 3, 4, 5}, {5});
+  const SetStatus with_dead_drive = make_set("b", {0, 1, 2, 3, 4}, {1});
+  const std::vector blank_drives = {add_drive(6)};
+  EXPECT_EQ(assign_server(blank_drives, {with_dead_drive, rebooting}, 1), "s6");
+  EXPECT_EQ(assign_server(blank_drives, {rebooting, with_dead_drive}, 4), "none");
+}
+
 TEST_F(DriveAssignmentTest, ServerWithFewerMembersIsPreferredAndOneWithPIsRefused) {
   const SetStatus set = make_set("a", {0, 1, 1, 2, 3}, {0});
   EXPECT_EQ(assign_server({add_drive(1), add_drive(2), add_drive(4)}, {set}, 0), "s4");
