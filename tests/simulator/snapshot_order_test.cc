@@ -285,6 +285,7 @@ TEST(SnapshotOrderTest, ExtentsLeaveTheVolumeOnlyAfterACheckpointHasProvedTheirK
     set.delay_checkpoints(50ms);
     const uint64_t part_size = SnapshotSet::kExtentSize / part_count;
     std::vector<SnapshotSet::PendingStatus> trims;
+    trims.reserve(part_count);
     for (uint64_t part = 0; part < part_count; ++part)
       trims.push_back(set.start_request(set.volume, {RequestType::kWriteZeroes, part * part_size, part_size}));
     set.run_for(40ms);
