@@ -120,3 +120,7 @@ That is 20 minutes on 32 CPUs with perfect packing, so only overlapping the phas
 | Huge pages, mimalloc or delayed template parsing for clang-tidy; huge pages for the simulator | At most 8% |
 
 **The whole run has not been timed after these changes. The estimate is 19 to 22 minutes.** If a test fails only beside the idle-priority work, run `run_simulator_and_lint` before the real-time tests again.
+
+## The first whole run
+
+With a warm compiler cache and eight jobs of a sweep beside it, the builds took 191 s. TSan's timed tests then took 1,181 s, and the ASan simulator 1,298 s. The lint follows that and takes about 150 s. **The aim of 20 minutes is missed.**

@@ -84,3 +84,31 @@ No request failed and no block was wrong. Only the local runs of 4565d85 ended w
 
 **The rebuild without load became 10% slower** on local drives. It has ten threads for windows in place of twelve, and so fewer windows in flight, but that cause was not tested.
 The CPU time of a request rose from 51 to 64 µs, as it did in earlier runs when two more foreground threads polled. The stand-in's rate is unchanged within the spread.
+
+## After the spaced reads and the destage without copies
+
+84a2f42 and 7a4f94d ran alternately on Zen 3, on the same emulator. Every run ended with two read-backs, and checked 16 million blocks without a wrong one or a failed request.
+The host was not quiet, and it disturbed 84a2f42 more, so the ratio overstates the gain: the quietest run of each gives 1.6 × for the uniform load and 1.3 × for the skewed one.
+
+```
+ecvol-bench run --local-drives --runs 1 --healthy 3s --cycles 7s --duration 3s --scenarios rebuild
+```
+
+| | 84a2f42 | 7a4f94d |
+|---|---|---|
+| CPUs that the host withheld | 1.06, 0.61, 0.29 | 0.82, 0.12, 0.25 |
+| Uniform: GB/s | 0.92, 0.75, 0.85 | 1.10, 1.32, 1.38 |
+| Write p99, ms; when healthy | 2.5, 3.0, 2.2; 3.9, 1.8, 1.2 | 2.6, 1.8, 1.8; 0.93, 0.98, 0.79 |
+| Skewed: GB/s | 0.39, 0.92, 1.11 | 1.13, 1.45, 1.40 |
+| Write p99, ms; when healthy | 176, 17, 2.6; 27, 5.4, 1.2 | 3.2, 2.8, 3.5; 0.98, 1.08, 0.90 |
+| Longest request, ms: uniform; skewed | 12, 14, 15; 309, 57, 46 | 12, 9.8, 5.5; 26, 63, 30 |
+
+On a quieter Zen 3 host, 4565d85, whose data path is that of 84a2f42, had reached 1.29 and 1.47 GB/s. So hosts of one processor type differ by as much as this gain.
+The skewed load still has stalls of 25 to 60 ms, whose cause is unknown.
+
+39eb64c then ran three times on Emerald Rapids, with the same options and no run of earlier code between. The host withheld 1.1 CPUs on average. None of 48 million checked blocks was wrong, and no request failed.
+
+| | GB/s | Write p99, ms | When healthy |
+|---|---|---|---|
+| Uniform | 1.34, 2.17, 2.14 | 6.0, 1.02, 1.02 | 0.82, 6.4, 13 |
+| Skewed | 1.33, 1.97, 2.41 | 310, 3.5, 1.11 | 277, 1.1, 0.59 |

@@ -8,6 +8,8 @@ The oracle for mirrors checked 244,040 rows that needed one.
 With those features, one of 5,328 seeds failed on 2854938f: a freeze timed out behind the paced repair of a row whose media errors had ended. A freeze now has such rows verified at once (`FreezeTest.DoesNotWait*`).
 Of the first 16,865 seeds from 95000000 on e5dc5c63, whose engine is final, [three failed](bugs/open-random-runs.md). None showed a wrong answer or a loss within p.
 
+With snapshots, backups and the expiry rule, two of 9,000 seeds from 97000000 failed on 7a4f94d3. In 97005195 and 97006809 a reply took 0.54 and 0.59 s of the 0.5 s that the simulator allows, and the data was intact. Neither is traced.
+
 ## Campaigns and earlier faults
 
 Ten campaigns with `--faults 30 --media-error-overlap 12s` passed on 836748df, with 386 faults and geometries from 2+1 to 10+2.
@@ -97,6 +99,28 @@ A model that wrote neither ran these tests before each was merged, with scripts 
 | The same | Trims of a shared range | 2.5 to 3 s for each GiB, one trim after the other |
 
 The unit of `ecvol-diskd`, racks, and clones with a damaged catalog or a real guest were not part of them.
+
+## Backups, the fleet and the later speed work on real processes
+
+A model that wrote none of these read each change, and then ran these tests before it was merged. No run had a wrong answer.
+
+| Subject | Test | Result |
+|---|---|---|
+| Snapshots, rollback, sends, backups and compaction | Five runs of 85 s against a byte model, with clones and resizes. The source, the target or the command was killed, or lost power, 58 times during a command. | All match. Reading found that one volume could stop the backups of all, and that an accepted loss expired every snapshot of the set. Both are fixed. |
+| Transfers without a copy, spaced reads | Five campaigns on loop devices, 141 faults, with hung replacements | Passed |
+| Locks by stream | Two campaigns under TSan, cut off after 118 s and before their history check | No report |
+| The admin API over TLS | Roles, eight concurrent repetitions, idle connections, damaged files | Three faults of the commands, all fixed |
+| Fleet commands | Concurrent creations, and three concurrent `maintenance` commands | One succeeded each time, or both were undone |
+| Shared blank drives | Each of three sets loses a member, a controller restarts, and disks return or are erased | One of four runs did not settle in 40 s, and its log was lost. A borrowed spare could outlive a restart; after that fix, the author's six runs passed. |
+| The expiry rule, the agent's held errors, the wait at a boot | 53 cuts and rival takeovers, 78,000 checked requests | A regression of P4 beside a silent standby, and errors after a restart during the wait. Both are fixed. |
+
+Ten campaigns with overlapping media errors passed on a build with snapshots, and three more were cut off by a time limit. Of 69 scripts of earlier faults, 57 passed, ten were inconclusive or ended early, and two failed, apparently at documented limits.
+
+The whole test suite then showed that the sets' UUIDs decided whether a dead drive or a rebooting server's member got the last blank drive, which is fixed.
+In the same run, the campaign on servers had replies of 5.1 to 5.3 s under TSan, while a sweep of seeds shared its CPUs. That cause is inferred.
+
+Not verified: the fleet from the installed packages and under systemd, the backup timer, a send over TLS, the seven mutations of backups, rollback and bookmarks in the random runs, and snapshots in the fault campaign.
+Guests still get errors at a boot if the disks stopped before the controller. Seed 96400881 (a spare replaces a full disk after 0.27 s of 0.3 s) and seeds 96301967 and 96303496 (late replies before the expiry rule) are not traced.
 
 ## Finds
 

@@ -4,7 +4,7 @@
 
 ## Method
 
-`ecvol-bench run --local-drives --skip-read-back` with disks of 1 or 2 GiB. Probes that were never merged (branch `old/write-latency`) gave a quarter of the writes a timestamp at each stage, in the generator, the controller and the emulator.
+`ecvol-bench run --local-drives --skip-read-back` with disks of 1 or 2 GiB. Probes that were never merged gave a quarter of the writes a timestamp at each stage, in the generator, the controller and the emulator.
 They cost about 1 µs for each request. The variants of a series took turns every 60 or 200 ms in one running controller, so each had the same host and the same rebuilds. A cell is one series of 0.5 to 4 s for each variant.
 A p50 repeats within 10 µs and the CPU time within 0.4 µs. **A p99 repeats only within about 15%.** No run had a wrong block or a failed request.
 
