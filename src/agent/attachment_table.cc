@@ -74,28 +74,31 @@ Task<Result<Attachment*>> AttachmentTable::acquire_attachment(std::string volume
 
 Task<Result<Attachment*>> AttachmentTable::try_attach(std::string set_name, nbd::AttachmentRequest request,
                                                       TimePoint deadline) {
-  if (!co_await lock_operations(deadline))
+  const std::string set_key = controllers_.get_set_key(set_name);
+  if (!co_await lock_operations(set_key, deadline))
     co_return Status(ErrorCode::kDeadlineExceeded, "no active controller answers an earlier operation of this process");
   const Result<std::vector<nbd::AttachmentEntry>> entries = co_await controllers_.run_operation(
       {.deadline = deadline, .is_cancelled = [this] { return has_process_ended_; }, .set_name = set_name}, request);
   if (absl::IsDeadlineExceeded(entries.status())) {
-    undo_attach(std::move(set_name), std::move(request));
+    undo_attach(std::move(set_name), set_key, std::move(request));
     co_return entries.status();
   }
-  unlock_operations();
+  unlock_operations(set_key);
   if (!entries.ok()) co_return entries.status();
-  Attachment& attachment = add_entry(request, entries->front());
+  Attachment& attachment = add_entry(set_key, request, entries->front());
   attachment.use.add_handle();
   co_return &attachment;
 }
 
-Attachment& AttachmentTable::add_entry(const nbd::AttachmentRequest& request, const nbd::AttachmentEntry& entry) {
+Attachment& AttachmentTable::add_entry(std::string set_key, const nbd::AttachmentRequest& request,
+                                       const nbd::AttachmentEntry& entry) {
   const std::string key = entry.volume.substr(entry.volume.find('@') + 1) + "+" + entry.id;
   if (const auto existing = attachments_.find(key); existing != attachments_.end()) return existing->second;
   const bool is_stored = entry.id != nbd::kReadOnlyAttachmentId;
   if (is_stored) spdlog::info("{}: attached as {}", entry.volume, entry.id);
   const std::string export_id = entry.is_read_only ? std::string(nbd::kReadOnlyAttachmentId) : entry.id;
   Attachment attachment{
+      .set_key = std::move(set_key),
       .entry = entry,
       .volume = std::make_shared<ForwardedVolume>(controllers_, entry.volume, export_id),
       .use = AttachmentUse(is_stored && !guest_.uuid.empty(), /*is_new_entry=*/request.id.starts_with(entry.id))};
@@ -103,29 +106,33 @@ Attachment& AttachmentTable::add_entry(const nbd::AttachmentRequest& request, co
 }
 
 // The caller has locked the operations. Only a repetition tells whether an unanswered `attach` has stored an entry.
-DetachedTask AttachmentTable::undo_attach(std::string set_name, nbd::AttachmentRequest request) {
+DetachedTask AttachmentTable::undo_attach(std::string set_name, std::string set_key, nbd::AttachmentRequest request) {
   const Result<std::vector<nbd::AttachmentEntry>> entries = co_await controllers_.run_operation(
       {.is_cancelled = [this] { return has_process_ended_; }, .set_name = set_name}, request);
-  if (entries.ok()) add_entry(request, entries->front());
-  unlock_operations();
-  detach_unneeded();
+  if (entries.ok()) add_entry(set_key, request, entries->front());
+  unlock_operations(set_key);
+  detach_unneeded(set_key);
 }
 
 void AttachmentTable::release_attachment(Attachment& attachment) {
   attachment.use.remove_handle();
   changed_.notify_all();
-  if (!attachment.use.is_needed(has_process_ended_)) detach_unneeded();
+  if (!attachment.use.is_needed(has_process_ended_)) detach_unneeded(attachment.set_key);
 }
 
 void AttachmentTable::handle_process_exit() {
   has_process_ended_ = true;
   end_migration();
-  detach_unneeded();
+  std::set<std::string> set_keys;
+  for (const auto& [key, attachment] : attachments_) set_keys.insert(attachment.set_key);
+  for (const std::string& set_key : set_keys) detach_unneeded(set_key);
 }
 
-DetachedTask AttachmentTable::detach_unneeded() {
-  co_await lock_operations(kNoDeadline);
-  const auto is_unneeded = [this](const auto& item) { return !item.second.use.is_needed(has_process_ended_); };
+DetachedTask AttachmentTable::detach_unneeded(std::string set_key) {
+  co_await lock_operations(set_key, kNoDeadline);
+  const auto is_unneeded = [&](const auto& item) {
+    return item.second.set_key == set_key && !item.second.use.is_needed(has_process_ended_);
+  };
   for (auto item = attachments_.end();
        (item = std::ranges::find_if(attachments_, is_unneeded)) != attachments_.end();) {
     const nbd::AttachmentEntry entry = std::move(item->second.entry);
@@ -145,25 +152,25 @@ DetachedTask AttachmentTable::detach_unneeded() {
       spdlog::warn("{}: cannot detach {}: {}", entry.volume, entry.id, get_message(status));
     }
   }
-  unlock_operations();
+  unlock_operations(set_key);
 }
 
 Task<> AttachmentTable::wait_for_detachment() {
   co_await changed_.wait_until([this] {
     return std::ranges::none_of(attachments_, [](const auto& item) { return item.second.use.has_handle(); });
   });
-  co_await changed_.wait_until([this] { return attachments_.empty() && !is_operation_running_; },
+  co_await changed_.wait_until([this] { return attachments_.empty() && locked_set_keys_.empty(); },
                                get_time() + kDetachTimeout);
 }
 
-Task<bool> AttachmentTable::lock_operations(TimePoint deadline) {
-  if (!co_await changed_.wait_until([this] { return !is_operation_running_; }, deadline)) co_return false;
-  is_operation_running_ = true;
+Task<bool> AttachmentTable::lock_operations(std::string set_key, TimePoint deadline) {
+  if (!co_await changed_.wait_until([&] { return !locked_set_keys_.contains(set_key); }, deadline)) co_return false;
+  locked_set_keys_.insert(set_key);
   co_return true;
 }
 
-void AttachmentTable::unlock_operations() {
-  is_operation_running_ = false;
+void AttachmentTable::unlock_operations(const std::string& set_key) {
+  locked_set_keys_.erase(set_key);
   changed_.notify_all();
 }
 

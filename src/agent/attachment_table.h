@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "agent/client_process.h"
 #include "agent/forwarded_volume.h"
@@ -32,6 +33,7 @@ class AttachmentUse {
 };
 
 struct Attachment {
+  std::string set_key;
   nbd::AttachmentEntry entry;
   std::shared_ptr<ForwardedVolume> volume;
   AttachmentUse use;
@@ -54,11 +56,11 @@ class AttachmentTable {
  private:
   bool claim_incoming_marker() const;
   Task<Result<Attachment*>> try_attach(std::string set_name, nbd::AttachmentRequest request, TimePoint deadline);
-  Attachment& add_entry(const nbd::AttachmentRequest& request, const nbd::AttachmentEntry& entry);
-  DetachedTask undo_attach(std::string set_name, nbd::AttachmentRequest request);
-  DetachedTask detach_unneeded();
-  Task<bool> lock_operations(TimePoint deadline);
-  void unlock_operations();
+  Attachment& add_entry(std::string set_key, const nbd::AttachmentRequest& request, const nbd::AttachmentEntry& entry);
+  DetachedTask undo_attach(std::string set_name, std::string set_key, nbd::AttachmentRequest request);
+  DetachedTask detach_unneeded(std::string set_key);
+  Task<bool> lock_operations(std::string set_key, TimePoint deadline);
+  void unlock_operations(const std::string& set_key);
 
   Controllers& controllers_;
   const nbd::ProcessIdentity process_;
@@ -68,9 +70,9 @@ class AttachmentTable {
   bool has_process_ended_ = false;
   // By IDENTITY+ID, because a volume has several names, and the controller allows an id one connection.
   std::map<std::string, Attachment> attachments_;
-  // One operation runs at a time, until its outcome is known. Otherwise `attach` could return an id that a `detach` is
-  // removing.
-  bool is_operation_running_ = false;
+  // One operation runs in each set, until its outcome is known. Otherwise `attach` could return an id that a `detach`
+  // is removing.
+  std::set<std::string> locked_set_keys_;
   Notifier changed_;
 };
 

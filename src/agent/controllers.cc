@@ -20,7 +20,7 @@ constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kMinAttemptDelay = 20ms;
 constexpr Duration kMaxAttemptDelay = 500ms;
 constexpr Duration kCancellationPollInterval = 50ms;
-// When one set has answered, the others get this long to list the same name, or their own volumes.
+// When one set has answered, the others get this long to list their volumes.
 constexpr Duration kOtherSetsTimeout = 1s;
 constexpr Duration kReloadInterval = 1s;
 // It fits between the expiry of a blocked request and the bound of P4.
@@ -168,6 +168,13 @@ std::optional<std::string> Controllers::get_known_set(const std::string& volume)
   return entry == set_names_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+std::string Controllers::get_set_key(const std::string& set_name) const {
+  for (const auto& [uuid, name] : set_names_) {
+    if (name == set_name) return uuid;
+  }
+  return set_name;
+}
+
 std::vector<HostPort> Controllers::find_controllers(const std::string& volume) {
   reload_configuration();
   const std::optional<std::string> set_name = get_known_set(volume);
@@ -176,22 +183,23 @@ std::vector<HostPort> Controllers::find_controllers(const std::string& volume) {
 
 struct Controllers::VolumeLookup {
   std::map<std::string, std::string> matches;  // The names of the sets, by their UUIDs.
-  TimePoint end_time = kNoDeadline;
+  bool has_found_identity = false;
 };
 
 Task<Status> Controllers::ask_set_for_volume(SearchOptions search, VolumeLookup& lookup) {
   search.is_cancelled = [&lookup, is_cancelled = std::move(search.is_cancelled)] {
-    return get_time() >= lookup.end_time || (is_cancelled && is_cancelled());
+    return lookup.has_found_identity || (is_cancelled && is_cancelled());
   };
   const std::string set_name = search.set_name.value_or("");
-  const nbd::AttachmentRequest request{.operation = nbd::AttachmentOperation::kFind, .volume = search.volume};
+  const nbd::AttachmentRequest request{
+      .operation = nbd::AttachmentOperation::kFind, .volume = search.volume, .process = process_};
   const Result<std::vector<nbd::AttachmentEntry>> entries = co_await run_operation(std::move(search), request);
   if (!entries.ok())
     co_return make_error(entries.status().code(), "set {}: {}", set_name, get_message(entries.status()));
   if (entries->empty()) co_return Status();
   lookup.matches.emplace(get_set_uuid(entries->front().volume), set_name);
-  const Duration timeout = get_set_uuid(request.volume).empty() ? kOtherSetsTimeout : Duration::zero();
-  lookup.end_time = std::min(lookup.end_time, get_time() + timeout);
+  lookup.has_found_identity |=
+      !get_set_uuid(request.volume).empty() || entries->front().volume.ends_with("@" + request.volume);
   co_return Status();
 }
 
@@ -211,6 +219,12 @@ Task<Result<std::string>> Controllers::find_set(SearchOptions search) {
     if (status.ok())
       co_return make_error(ErrorCode::kNotFound, "no set has a volume '{:.200}' for this host", search.volume);
     co_return status;
+  }
+  // A set that has not answered may have the intended volume of that name.
+  if (!status.ok() && !lookup.has_found_identity) {
+    co_return make_error(
+        status.code(), "{}{}", get_message(status),
+        absl::IsPermissionDenied(status) ? "" : "; unlike a name, NAME@IDENTITY needs only its own set");
   }
   const auto& [uuid, name] = *lookup.matches.begin();
   if (lookup.matches.size() > 1) {
@@ -331,6 +345,16 @@ Task<Result<std::vector<nbd::AttachmentEntry>>> Controllers::run_operation(Searc
   if (request.operation == nbd::AttachmentOperation::kAttach && entries.size() != 1)
     co_return make_error(ErrorCode::kInternal, "the controller answered `attach` with {} entries", entries.size());
   co_return entries;
+}
+
+void Controllers::announce_host() {
+  reload_configuration();
+  const auto poll = std::make_shared<ReadinessPoll>();
+  for (const auto& [name, addresses] : configuration_.sets) {
+    poll->pending_count += addresses.size();
+    for (const HostPort& address : addresses)
+      query_readiness(poll, address, /*has_failed=*/false, configuration_.tls_credentials);
+  }
 }
 
 Task<ErrorScope> Controllers::find_error_scope(std::string volume, std::string failed_address) {

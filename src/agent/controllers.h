@@ -34,14 +34,18 @@ enum class ErrorScope : uint8_t {
 //   kDeadlineExceeded             no answer before the deadline or the cancellation; the outcome is unknown
 class Controllers {
  public:
-  Controllers(ConfigurationSource source, Configuration configuration)
-      : source_(std::move(source)), configuration_(std::move(configuration)) {}
+  // `process` is a worker's client.
+  Controllers(ConfigurationSource source, Configuration configuration, nbd::ProcessIdentity process = {})
+      : source_(std::move(source)), process_(std::move(process)), configuration_(std::move(configuration)) {}
 
   const Configuration& get_configuration() const { return configuration_; }
 
   std::vector<std::string> list_set_names();
-  // The name of the set to search. A plain volume name that two sets have gives kPermissionDenied.
+  // The name of the set to search. A plain volume name needs an answer of every set, and gives kPermissionDenied if two
+  // have it.
   Task<Result<std::string>> find_set(SearchOptions search);
+  // Identifies a result of find_set(). Unlike the name, it survives the renaming of the set in the fleet's file.
+  std::string get_set_key(const std::string& set_name) const;
 
   Task<Result<ControllerConnection>> connect_to_export(SearchOptions search, NbdClientOptions options);
   Task<Result<nbd::NegotiatedExport>> query_export(SearchOptions search, std::string export_name);
@@ -52,6 +56,9 @@ class Controllers {
   bool has_standbys(const std::string& volume) { return find_controllers(volume).size() > 1; }
   // Asks every controller once. It takes at most a second, and cannot fail.
   Task<ErrorScope> find_error_scope(std::string volume, std::string failed_address);
+  // Asks every controller of every set for its readiness, in the background. A standby learns that this host reaches
+  // it.
+  void announce_host();
 
  private:
   template <typename T>
@@ -71,6 +78,7 @@ class Controllers {
                                                          uint32_t reply_type);
 
   const ConfigurationSource source_;
+  const nbd::ProcessIdentity process_;
   Configuration configuration_;
   TimePoint load_time_ = get_time();
   Status load_status_;

@@ -17,7 +17,7 @@
 namespace ecvol::agent {
 namespace {
 
-constexpr Duration kSweepInterval = 10s;
+constexpr Duration kSweepInterval = nbd::kAnnouncementInterval;
 // A handover socket queues as few as 10 connections (net.unix.max_dgram_qlen).
 constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kHandoverRetryDelay = 5ms;
@@ -140,6 +140,7 @@ Task<Status> run_listener(ListenerOptions options, Configuration configuration) 
   for (Status last_status;;) {
     const TimePoint next_sweep_time = get_time() + kSweepInterval;
     workers.remove_stale_sockets();
+    controllers.announce_host();
     const Status status = co_await sweep_all_sets(controllers, next_sweep_time);
     if (std::exchange(last_status, status).code() != status.code() && !status.ok())
       spdlog::warn("cannot check this host's attachments: {}", get_message(status));

@@ -45,7 +45,7 @@ Task<Status> run_worker(ConfigurationSource source, Configuration configuration,
                         FileDescriptor handover_socket) {
   const Result<Process> process = open_client_process(client_key);
   if (!process.ok()) co_return process.status();
-  Controllers controllers(source, std::move(configuration));
+  Controllers controllers(source, std::move(configuration), get_process_identity(*process));
   AttachmentTable attachments(controllers, *process, std::filesystem::absolute(source.socket_path).parent_path());
   LocalExportProvider provider(controllers, attachments);
   const Result<std::unique_ptr<NbdServer>> server = NbdServer::create(

@@ -14,12 +14,11 @@ constexpr size_t kQueueDepth = 128;
 
 using RangeAction = std::function<Task<Status>(ByteRange)>;
 
-// The runs of the blocks of `window` whose index satisfies `is_selected`, each of at most `max_length` bytes.
-std::vector<ByteRange> list_ranges(ByteRange window, uint64_t max_length,
-                                   const std::function<bool(size_t)>& is_selected) {
+// The runs of the blocks of `window` that are `selected`, each of at most `max_length` bytes.
+std::vector<ByteRange> list_ranges(ByteRange window, uint64_t max_length, const BlockMask& selected) {
   std::vector<ByteRange> ranges;
   for (size_t index = 0; index < window.length / kBlockSize; ++index) {
-    if (!is_selected(index)) continue;
+    if (!selected[index]) continue;
     const uint64_t offset = window.offset + index * kBlockSize;
     if (ranges.empty() || ranges.back().offset + ranges.back().length != offset || ranges.back().length == max_length)
       ranges.push_back({.offset = offset});
@@ -55,8 +54,7 @@ Result<ExportClient> ExportClient::connect(EventLoop& loop, const HostPort& addr
       .export_name = export_name, .timeout = 30s, .uses_block_status = true, .bitmap_name = bitmap_name};
   Result<std::unique_ptr<NbdClient>> client =
       start_with_future(loop, NbdClient::connect(address, std::move(options))).get();
-  if (!client.ok())
-    return make_error(client.status().code(), "{}: {}", format_host_port(address), get_message(client.status()));
+  ECVOL_RETURN_IF_ERROR(client.status());
   const auto destroy_client = [&loop](NbdClient* pointer) {
     start_with_future(loop, call_on(loop, [pointer] { delete pointer; })).get();
   };
@@ -75,15 +73,16 @@ Task<Status> ExportClient::run_request(NbdCommand command, ByteRange range, cons
 }
 
 Result<BlockMask> ExportClient::read_mask(ByteRange window) const {
-  BlockMask mask(window.length / kBlockSize);
+  BlockMask mask;
   for (uint32_t position = 0; position < window.length;) {
     const ByteRange range{window.offset + position, window.length - position};
     const auto descriptors = start_with_future(*loop_, query_block_status(*client_, range)).get();
     ECVOL_RETURN_IF_ERROR(describe_error(descriptors.status(), range));
     for (const nbd::BlockDescriptor& descriptor : *descriptors) {
       const uint32_t end = position + std::min<uint32_t>(descriptor.length, window.length - position);
-      if (is_bitmap_ ? (descriptor.state & nbd::kStateDirty) != 0 : (descriptor.state & nbd::kStateZero) == 0)
-        std::fill(mask.begin() + position / kBlockSize, mask.begin() + divide_rounding_up(end, kBlockSize), true);
+      if (is_bitmap_ ? (descriptor.state & nbd::kStateDirty) != 0 : (descriptor.state & nbd::kStateZero) == 0) {
+        for (uint64_t index = position / kBlockSize; index * kBlockSize < end; ++index) mask.set(index);
+      }
       position = end;
     }
   }
@@ -100,16 +99,14 @@ Task<Status> ExportClient::copy_range(const ExportClient& source, ByteRange rang
 
 Result<uint64_t> ExportClient::copy_blocks(const ExportClient& source, ByteRange window,
                                            const BlockMask& selected) const {
-  if (selected == BlockMask(selected.size())) return 0;
+  if (selected.none()) return 0;
   const Result<BlockMask> allocated = source.read_mask(window);
   ECVOL_RETURN_IF_ERROR(allocated.status());
   // One at a time, because a volume runs its long trims one after another.
-  for (const ByteRange hole :
-       list_ranges(window, window.length, [&](size_t index) { return selected[index] && !(*allocated)[index]; }))
+  for (const ByteRange hole : list_ranges(window, window.length, selected & ~*allocated))
     ECVOL_RETURN_IF_ERROR(start_with_future(*loop_, run_request(NbdCommand::kWriteZeroes, hole)).get());
   uint64_t written_size = 0;
-  const std::vector<ByteRange> ranges =
-      list_ranges(window, kMaxTransferSize, [&](size_t index) { return selected[index] && (*allocated)[index]; });
+  const std::vector<ByteRange> ranges = list_ranges(window, kMaxTransferSize, selected & *allocated);
   ECVOL_RETURN_IF_ERROR(
       process_ranges(*loop_, ranges, [&](ByteRange range) { return copy_range(source, range, written_size); }));
   return written_size;
@@ -129,14 +126,13 @@ Task<Status> ExportClient::compare_range(const ExportClient& other, ByteRange ra
 
 Result<std::optional<uint64_t>> ExportClient::find_difference(const ExportClient& other, ByteRange window,
                                                               const BlockMask& selected) const {
-  if (selected == BlockMask(selected.size())) return std::nullopt;
+  if (selected.none()) return std::nullopt;
   const Result<BlockMask> allocated = read_mask(window);
   ECVOL_RETURN_IF_ERROR(allocated.status());
   const Result<BlockMask> other_allocated = other.read_mask(window);
   ECVOL_RETURN_IF_ERROR(other_allocated.status());
-  const std::vector<ByteRange> ranges = list_ranges(window, kMaxTransferSize, [&](size_t index) {
-    return selected[index] && ((*allocated)[index] || (*other_allocated)[index]);
-  });
+  const std::vector<ByteRange> ranges =
+      list_ranges(window, kMaxTransferSize, selected & (*allocated | *other_allocated));
   std::optional<uint64_t> offset;
   ECVOL_RETURN_IF_ERROR(
       process_ranges(*loop_, ranges, [&](ByteRange range) { return compare_range(other, range, offset); }));

@@ -1,6 +1,7 @@
 // Blocking access to NBD exports for a send: their block status, and copies and comparisons of selected blocks.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <vector>
 
@@ -9,8 +10,9 @@
 
 namespace ecvol {
 
-// One flag for each 4 KiB block of a window.
-using BlockMask = std::vector<bool>;
+inline constexpr uint64_t kMaxWindowSize = 256 * kMiB;
+// One flag for each 4 KiB block of a window. Those after its end are clear.
+using BlockMask = std::bitset<kMaxWindowSize / kBlockSize>;
 
 // Its methods block, and must not be called on `loop`.
 class ExportClient {

@@ -9,7 +9,8 @@
 namespace ecvol {
 namespace {
 
-constexpr uint64_t kWindowSize = 256 * kMiB;
+// An undo log's key block has 509 keys. The rest covers the partial one of each extent.
+constexpr uint64_t kCopiesPerKeyBlock = 128;
 // Each record is a commit of the target's catalog.
 constexpr Duration kProgressInterval = 1s;
 // The target's snapshot that is not verified yet, or that shows what has changed since the base.
@@ -45,6 +46,12 @@ Result<HostPort> find_nbd_address(const SendEndpoint& endpoint, const Json& volu
   return address;
 }
 
+// The controller's message does not say which of the two sets it is from.
+Status describe_target_status(const Status& status) {
+  if (!absl::IsResourceExhausted(status)) return status;
+  return make_error(status.code(), "in the target's set: {}; then repeat the command", get_message(status));
+}
+
 // A snapshot, and its blocks that may differ from the base. Without a base, those are the allocated ones.
 struct SnapshotReader {
   ExportClient content;
@@ -74,6 +81,7 @@ class SnapshotSender {
     Json pending = find_snapshot(target_volume_, "id", progress_.pending);
     if (!is_readable(pending)) {
       ECVOL_RETURN_IF_ERROR(copy_changes(*source, /*may_overwrite=*/has_partial_copy || options_.force));
+      ECVOL_RETURN_IF_ERROR(store_progress(get_size()));
       const Result<Json> created = replace_pending_snapshot();
       ECVOL_RETURN_IF_ERROR(created.status());
       pending = *created;
@@ -107,7 +115,8 @@ class SnapshotSender {
   Status load_target() {
     Result<Json> volume = target_.admin.send_request("volume/show", {{"name", options_.target_volume}});
     if (absl::IsNotFound(volume.status())) {
-      ECVOL_RETURN_IF_ERROR(target_.admin.create_volume(options_.target_volume, get_size()));
+      ECVOL_RETURN_IF_ERROR(options_.check_new_name(options_.target_volume));
+      ECVOL_RETURN_IF_ERROR(describe_target_status(target_.admin.create_volume(options_.target_volume, get_size())));
       volume = target_.admin.send_request("volume/show", {{"name", options_.target_volume}});
     }
     ECVOL_RETURN_IF_ERROR(volume.status());
@@ -216,7 +225,7 @@ class SnapshotSender {
     ECVOL_RETURN_IF_ERROR(delete_pending_snapshot());
     const Result<Json> snapshots = target_.admin.send_request(
         "snapshot/create", {{"name", kPendingName}, {"volumes", target_volume_.at("identity")}});
-    ECVOL_RETURN_IF_ERROR(snapshots.status());
+    ECVOL_RETURN_IF_ERROR(describe_target_status(snapshots.status()));
     return snapshots->at(0);
   }
 
@@ -227,7 +236,7 @@ class SnapshotSender {
     for (uint64_t offset = begin; offset < end;) {
       if (std::chrono::steady_clock::now() >= options_.deadline)
         return absl::DeadlineExceededError("the timeout has expired; repeat the command to continue the send");
-      const ByteRange window{offset, static_cast<uint32_t>(std::min(kWindowSize, end - offset))};
+      const ByteRange window{offset, static_cast<uint32_t>(std::min(kMaxWindowSize, end - offset))};
       ECVOL_RETURN_IF_ERROR(action(window));
       offset += window.length;
       if (!stores_progress || std::chrono::steady_clock::now() < store_time) continue;
@@ -239,12 +248,11 @@ class SnapshotSender {
 
   // The blocks in which the two may differ, given that their bases are equal.
   static Result<BlockMask> read_changes(const SnapshotReader& source, const SnapshotReader& target, ByteRange window) {
-    Result<BlockMask> mask = source.changes.read_mask(window);
+    const Result<BlockMask> mask = source.changes.read_mask(window);
     ECVOL_RETURN_IF_ERROR(mask.status());
     const Result<BlockMask> target_mask = target.changes.read_mask(window);
     ECVOL_RETURN_IF_ERROR(target_mask.status());
-    std::transform(mask->begin(), mask->end(), target_mask->begin(), mask->begin(), std::logical_or());
-    return mask;
+    return *mask | *target_mask;
   }
 
   // S2. Compares the target's present content with its last copy of the source.
@@ -277,12 +285,47 @@ class SnapshotSender {
     return status;
   }
 
+  // In a full set, the copy would make snapshots expire, which may be the only complete backups.
+  Status check_target_space(const ExportClient& writer,
+                            const std::function<Result<BlockMask>(ByteRange)>& read_copy_mask) {
+    const Result<SetStatus> status = target_.admin.get_status();
+    ECVOL_RETURN_IF_ERROR(status.status());
+    const Result<Json> volume = target_.admin.send_request("volume/show", {{"name", target_volume_.at("identity")}});
+    ECVOL_RETURN_IF_ERROR(volume.status());
+    const uint64_t reserve_size = volume->at("snapshot_reserve_bytes");
+    const uint64_t available_size =
+        status->free_bytes + reserve_size - std::min<uint64_t>(reserve_size, volume->at("snapshot_bytes"));
+    // The copies, their keys, and the first extent of the new snapshot.
+    const auto compute_needed_size = [&](uint64_t saved_size) {
+      return round_up(saved_size + saved_size / kCopiesPerKeyBlock, status->extent_bytes) + status->extent_bytes;
+    };
+    if (compute_needed_size(get_size()) <= available_size) return {};
+    uint64_t saved_size = 0;
+    const auto count_saved_blocks = [&](ByteRange window) -> Status {
+      const Result<BlockMask> mask = read_copy_mask(window);
+      if (!mask.ok() || mask->none()) return mask.status();
+      const Result<BlockMask> allocated = writer.read_mask(window);
+      ECVOL_RETURN_IF_ERROR(allocated.status());
+      saved_size += (*mask & *allocated).count() * kBlockSize;
+      return {};
+    };
+    if (!find_snapshot(*volume, "state", "ready").is_null())
+      ECVOL_RETURN_IF_ERROR(process_windows(progress_.offset, get_size(), false, count_saved_blocks));
+    if (compute_needed_size(saved_size) <= available_size) return {};
+    return describe_target_status(make_error(ErrorCode::kResourceExhausted,
+                                             "no space for the send: the snapshots of volume {} need up to {} more, "
+                                             "and {} are free; delete snapshots or volumes",
+                                             options_.target_volume, format_size(compute_needed_size(saved_size)),
+                                             format_size(available_size)));
+  }
+
   Status copy_changes(const SnapshotReader& source, bool may_overwrite) {
     if (!may_overwrite) ECVOL_RETURN_IF_ERROR(check_target_unchanged());
     const bool has_own_changes = may_overwrite || last_copy_ != target_base_;
     ECVOL_RETURN_IF_ERROR(store_progress(progress_.offset));
     if (target_volume_.at("size_bytes") < get_size())
-      ECVOL_RETURN_IF_ERROR(target_.admin.resize_volume(target_volume_.at("identity"), get_size()));
+      ECVOL_RETURN_IF_ERROR(
+          describe_target_status(target_.admin.resize_volume(target_volume_.at("identity"), get_size())));
     // The masks are read first, so that no write of the copy is saved for a temporary snapshot.
     std::map<uint64_t, BlockMask> target_changes;
     if (has_own_changes) {
@@ -301,9 +344,12 @@ class SnapshotSender {
         open_export(target_, target_volume_,
                     format_export_name({.name = target_volume_.at("name"), .identity = target_volume_.at("identity")}));
     ECVOL_RETURN_IF_ERROR(writer.status());
+    const auto read_copy_mask = [&](ByteRange window) -> Result<BlockMask> {
+      return has_own_changes ? target_changes.at(window.offset) : source.changes.read_mask(window);
+    };
+    ECVOL_RETURN_IF_ERROR(check_target_space(*writer, read_copy_mask));
     return process_windows(progress_.offset, get_size(), /*stores_progress=*/true, [&](ByteRange window) -> Status {
-      const Result<BlockMask> mask =
-          has_own_changes ? target_changes.at(window.offset) : source.changes.read_mask(window);
+      const Result<BlockMask> mask = read_copy_mask(window);
       ECVOL_RETURN_IF_ERROR(mask.status());
       const Result<uint64_t> size = writer->copy_blocks(source.content, window, *mask);
       report_.copied_bytes += size.value_or(0);
@@ -314,10 +360,11 @@ class SnapshotSender {
   // Fails with kInternal if a block differs.
   Status compare_snapshots(const SnapshotReader& source, const SnapshotReader& copy, bool stores_progress) {
     return process_windows(progress_.offset, get_size(), stores_progress, [&](ByteRange window) -> Status {
-      const Result<BlockMask> mask =
-          options_.verifies_all ? BlockMask(window.length / kBlockSize, true) : read_changes(source, copy, window);
+      const Result<BlockMask> mask = options_.verifies_all
+                                         ? ~BlockMask() >> (kMaxWindowSize - window.length) / kBlockSize
+                                         : read_changes(source, copy, window);
       ECVOL_RETURN_IF_ERROR(mask.status());
-      report_.verified_bytes += std::ranges::count(*mask, true) * kBlockSize;
+      report_.verified_bytes += mask->count() * kBlockSize;
       const Result<std::optional<uint64_t>> offset = source.content.find_difference(copy.content, window, *mask);
       if (!offset.ok() || !offset->has_value()) return offset.status();
       return make_error(ErrorCode::kInternal, "the copy in volume {} differs from {}/{} at offset={}",

@@ -22,6 +22,8 @@ struct SendOptions {
   bool force = false;
   bool verifies_all = false;
   TimePoint deadline = kNoDeadline;
+  // May refuse the name of a target volume that does not exist yet.
+  std::function<Status(const std::string&)> check_new_name = [](const std::string&) { return Status(); };
 };
 
 struct SendReport {

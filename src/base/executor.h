@@ -25,6 +25,8 @@ inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
+class IdleWorkQueue;
+
 // Runs callbacks one at a time. Only post() may be called from another thread.
 class Executor {
  public:
@@ -49,6 +51,8 @@ class Executor {
   virtual void cancel_timer(TimerId timer) = 0;
   // Any thread. The total time in which the executor's CPU was not available for bulk transfers.
   virtual Duration get_occupied_duration() const { return {}; }
+  // Null unless other threads help with this executor's computations.
+  virtual IdleWorkQueue* get_idle_work_queue() const { return nullptr; }
 };
 
 inline TimePoint get_time() {

@@ -2,6 +2,8 @@
 
 #include "backup/backup_rotation.h"
 #include "base/units.h"
+#include "cli/fleet_client.h"
+#include "cli/fleet_volume_command.h"
 #include "cli/snapshot_command.h"
 #include "command_line/choice_option.h"
 #include "command_line/parsed_option.h"
@@ -11,15 +13,21 @@ namespace {
 
 struct TransferOptions {
   std::string target_socket;  // Empty for the source's set.
+  std::string target_set;     // Of the fleet. It replaces `target_socket`.
   std::optional<HostPort> source_address;
   std::optional<HostPort> target_address;
+  bool ignores_down_sets = false;
   BackupOptions backup;
 };
 
 void add_transfer_options(CLI::App& command, TransferOptions& options) {
-  command
-      .add_option("--to", options.target_socket, "The target's admin socket or https://HOST:PORT (default: this set)")
-      ->type_name("SOCKET");
+  CLI::Option* const socket = command
+                                  .add_option("--to", options.target_socket,
+                                              "The target's admin socket or https://HOST:PORT (default: this set)")
+                                  ->type_name("SOCKET");
+  command.add_option("--to-set", options.target_set, "The target's set in the fleet")
+      ->type_name("NAME")
+      ->excludes(socket);
   const auto add_address_option = [&](const char* name, std::optional<HostPort>& address, const char* side) {
     add_parsed_option(
         command, name, parse_endpoint, [&address](HostPort value) { address = std::move(value); },
@@ -30,18 +38,42 @@ void add_transfer_options(CLI::App& command, TransferOptions& options) {
   add_address_option("--to-address", options.target_address, "target");
   add_choice_option(command, "--verify", options.backup.send.verifies_all, {{"changed", false}, {"all", true}},
                     "The blocks that are read back and compared (default: changed)");
+  command.add_flag("--ignore-down-sets", options.ignores_down_sets,
+                   "Assert that no set of the fleet that is down has the name of a new target");
+}
+
+// A set with an https:// address has a certificate authority, so its NBD listener refuses a client without TLS by
+// default. Its `listen_address` may also be a wildcard, which names no machine.
+Status check_nbd_address(const std::string& socket, const std::optional<HostPort>& address, const char* option) {
+  if (address || !socket.starts_with("https://")) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the set at {} needs {}, the socket of an agent that reaches it",
+                    socket, option);
 }
 
 // --timeout limits the whole command, and not each request.
-std::pair<SendEndpoint, SendEndpoint> prepare_transfer(CommandContext& context, TransferOptions& options) {
+Result<std::pair<SendEndpoint, SendEndpoint>> prepare_transfer(CommandContext& context, TransferOptions& options) {
   if (context.timeout)
     options.backup.send.deadline = std::chrono::steady_clock::now() + *std::exchange(context.timeout, std::nullopt);
+  CommandContext target_context = context;
+  target_context.socket_path = options.target_socket;
+  target_context.set_name = options.target_set;
+  if (!options.target_set.empty()) ECVOL_RETURN_IF_ERROR(select_set_controller(target_context));
+  ECVOL_RETURN_IF_ERROR(check_nbd_address(context.socket_path, options.source_address, "--address"));
+  ECVOL_RETURN_IF_ERROR(check_nbd_address(target_context.socket_path, options.target_address, "--to-address"));
   const SendEndpoint source{context.make_client(), options.source_address};
-  if (options.target_socket.empty())
-    return {source, {source.admin, options.target_address ? options.target_address : options.source_address}};
-  return {source,
-          {AdminClient(options.target_socket, kDefaultAdminTimeout, context.credentials_directory),
-           options.target_address}};
+  const SendEndpoint target =
+      target_context.socket_path.empty()
+          ? SendEndpoint{source.admin, options.target_address ? options.target_address : options.source_address}
+          : SendEndpoint{target_context.make_client(), options.target_address};
+  // While the source's set is down, an agent would open a copy with the same name instead.
+  options.backup.send.check_new_name = [&context, &options, admin = target.admin](const std::string& name) {
+    Status status = check_fleet_name(context, admin, name, options.ignores_down_sets);
+    if (!absl::IsAlreadyExists(status)) return status;
+    return make_error(status.code(),
+                      "{}; give the copy another name, with --volume for a send or --prefix for a backup",
+                      get_message(status));
+  };
+  return std::pair(source, target);
 }
 
 std::string format_send_report(const std::string& name, const SendReport& report) {
@@ -53,7 +85,9 @@ std::string format_send_report(const std::string& name, const SendReport& report
 }
 
 Status run_send_command(CommandContext& context, TransferOptions& options, const Json& arguments) {
-  const auto [source, target] = prepare_transfer(context, options);
+  const auto endpoints = prepare_transfer(context, options);
+  ECVOL_RETURN_IF_ERROR(endpoints.status());
+  const auto& [source, target] = *endpoints;
   SendOptions& send = options.backup.send;
   send.source_volume = arguments.at("volumes");
   send.snapshot_name = arguments.at("name");
@@ -65,7 +99,9 @@ Status run_send_command(CommandContext& context, TransferOptions& options, const
 }
 
 Status run_backup_command(CommandContext& context, TransferOptions& options) {
-  const auto [source, target] = prepare_transfer(context, options);
+  const auto endpoints = prepare_transfer(context, options);
+  ECVOL_RETURN_IF_ERROR(endpoints.status());
+  const auto& [source, target] = *endpoints;
   Json documents = Json::array();
   const auto handle_result = [&](const std::string& name, const Result<SendReport>& report) {
     documents.emplace_back(report.ok() ? Json(*report) : encode_error(report.status()))["name"] = name;
@@ -107,9 +143,10 @@ void add_backup_commands(CLI::App& group, CommandContext& context) {
       backup.add_flag("--all")->description("Every volume that is not a template")->excludes(volumes);
   backup.parse_complete_callback([=] {
     if (volumes->empty() && all->empty()) throw CLI::RequiredError("VOLUME or --all");
+    if (options->target_socket.empty() && options->target_set.empty()) throw CLI::RequiredError("--to or --to-set");
   });
   add_transfer_options(backup, *options);
-  backup.get_option("--to")->description("The target's admin socket or https://HOST:PORT")->required();
+  backup.get_option("--to")->description("The target's admin socket or https://HOST:PORT");
   backup.add_option("--keep", options->backup.keep_count, "The number of backups of each volume")
       ->check(CLI::Range(uint32_t{1}, kMaxBackupCount))
       ->capture_default_str();

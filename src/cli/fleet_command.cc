@@ -102,12 +102,15 @@ Json encode_report(const SetReport& report) {
   return document;
 }
 
-// The active one has an asterisk, and those that do not answer are in parentheses.
+bool can_take_over(const Json& controller) {
+  return controller.at("state") != "unknown" && controller.at("state") != get_name(SetState::kUnavailable);
+}
+
+// The active one has an asterisk, and those that are down or unavailable are in parentheses.
 std::string format_controllers(const Json& controllers) {
   return absl::StrJoin(controllers, " ", [](std::string* text, const Json& controller) {
     const std::string server = controller.at("server");
-    *text +=
-        controller.at("state") == "unknown" ? "(" + server + ")" : server + (controller.at("is_active") ? "*" : "");
+    *text += controller.at("is_active") ? server + "*" : (can_take_over(controller) ? server : "(" + server + ")");
   });
 }
 
@@ -127,7 +130,10 @@ Status report_fleet_sets(CommandContext& context) {
     row[1] = format_controllers(document.back().at("controllers"));
     row.insert(row.end() - 1, status.ok() ? fmt::format("{:.0f}", status->recent_writes_per_second) : "-");
     ++state_counts[row[2]];
-    if (!status.ok() || get_health_exit_status(*status) != HealthExitStatus::kHealthy) context.exit_code = kExitError;
+    const bool has_all_controllers = std::ranges::all_of(document.back().at("controllers"), can_take_over);
+    if (!has_all_controllers && row.back().empty()) row.back() = "a controller is down or unavailable";
+    if (!has_all_controllers || !status.ok() || get_health_exit_status(*status) != HealthExitStatus::kHealthy)
+      context.exit_code = kExitError;
   }
   std::string summary = format_count(document.size(), "set");
   for (const auto& [state, count] : state_counts) summary += fmt::format(", {} {}", count, state);

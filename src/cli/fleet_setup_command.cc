@@ -21,10 +21,35 @@ struct SetupOptions {
   std::vector<std::string> set_names;
 };
 
+// Adds the drives that the sets have borrowed since their creation to their `disks`.
+void add_borrowed_drives(const CommandContext& context, Fleet& fleet) {
+  if (fleet.sets.empty()) return;
+  const auto print_warning = [](const std::string& cause) {
+    fmt::print(stderr, "ecvol: the plan may list borrowed drives, which `fleet format` refuses: {}\n",
+               escape_control_characters(cause));
+  };
+  const Result<FleetClient> client = FleetClient::create(context, context.timeout.value_or(kFleetQueryTimeout));
+  if (!client.ok()) return print_warning(get_message(client.status()));
+  const std::vector<SetReport> reports = client->query_sets();
+  for (size_t index = 0; index < std::min(reports.size(), fleet.sets.size()); ++index) {
+    const Result<SetStatus>& status = reports[index].status;
+    if (!status.ok()) {
+      print_warning(describe_set_error(reports[index], status.status()));
+      continue;
+    }
+    std::vector<std::string>& disks = fleet.sets[index].disks;
+    for (const MemberStatus& member : status->members)
+      disks.insert(disks.end(), {member.address, member.incoming_address, member.former_address});
+    std::ranges::copy(status->spare_addresses, std::back_inserter(disks));
+  }
+}
+
 Status run_fleet_plan(const CommandContext& context, const PlanOptions& options) {
   ECVOL_RETURN_IF_ERROR(validate_geometry(options.data_count, options.parity_count));
-  const Result<Fleet> fleet = load_fleet(context);
-  const Result<std::vector<FleetSet>> sets = fleet.ok() ? plan_sets(*fleet, options) : fleet.status();
+  Result<Fleet> fleet = load_fleet(context);
+  ECVOL_RETURN_IF_ERROR(fleet.status());
+  add_borrowed_drives(context, *fleet);
+  const Result<std::vector<FleetSet>> sets = plan_sets(*fleet, options);
   ECVOL_RETURN_IF_ERROR(sets.status());
   std::string text;
   for (const FleetSet& set : *sets) text += format_set_table(*fleet, set);

@@ -65,9 +65,14 @@ std::string join_set_names(const std::vector<Json>& volumes) {
                        [](std::string* text, const Json& volume) { *text += volume.value("set", ""); });
 }
 
-Result<Json> locate_volume(const Inventory& inventory, const std::string& name) {
+Result<Json> locate_volume(const Inventory& inventory, const std::string& name, bool ignores_down_sets = false) {
   const std::vector<Json> matches = inventory.find_volumes(name);
-  if (matches.size() == 1) return matches[0];
+  if (matches.size() == 1) {
+    if (inventory.down_sets.empty() || ignores_down_sets || matches[0].at("identity") == name) return matches[0];
+    return make_error(ErrorCode::kUnavailable,
+                      "set {} has a volume '{}', but a set that is down may have another; select one with --set; {}",
+                      join_set_names(matches), name, inventory.describe_down_sets());
+  }
   if (!matches.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "the sets {} each have a volume '{}'; select one with --set",
                       join_set_names(matches), name);
@@ -189,7 +194,7 @@ Status locate_command_volume(CommandContext& context, const CLI::App& command, b
   for (const std::string& name : new_names)
     ECVOL_RETURN_IF_ERROR(check_name_unused(inventory, name, ignores_down_sets));
   if (!context.set_name.empty()) return {};
-  const Result<Json> volume = locate_volume(inventory, names[0]);
+  const Result<Json> volume = locate_volume(inventory, names[0], ignores_down_sets);
   if (volume.ok()) context.set_name = volume->at("set");
   return volume.status();
 }
@@ -251,6 +256,24 @@ void add_located_commands(CLI::App& group, CommandContext& context,
 }
 
 }  // namespace
+
+Status check_fleet_name(const CommandContext& context, const AdminClient& target, const std::string& name,
+                        bool ignores_down_sets) {
+  if (context.fleet_path.empty() && access(kDefaultFleetPath, F_OK) != 0) return {};
+  const Result<FleetClient> client =
+      FleetClient::create(context, ignores_down_sets ? kFleetQueryTimeout : kFleetChangeTimeout);
+  ECVOL_RETURN_IF_ERROR(client.status());
+  const Result<SetStatus> status = target.get_status();
+  ECVOL_RETURN_IF_ERROR(status.status());
+  const Inventory inventory = take_inventory(*client);
+  const bool is_listed = std::ranges::any_of(inventory.reports, [&](const SetReport& report) {
+    return report.status.ok() && report.status->set_uuid == status->set_uuid;
+  });
+  if (is_listed) return check_name_unused(inventory, name, ignores_down_sets);
+  // The target may be one of the sets that have not answered.
+  if (inventory.down_sets.empty() || ignores_down_sets) return {};
+  return check_name_unused(inventory, name, /*ignores_down_sets=*/true);
+}
 
 void add_fleet_volume_commands(CLI::App& fleet_group, CommandContext& context) {
   CLI::App& group = add_command_group(fleet_group, "volume", "Create, list, find and change volumes in any set");

@@ -149,6 +149,8 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
   } else if (report->snapshot_count != 0) {
     text += fmt::format("\nRead the keys of {}.", format_count(report->snapshot_count, "snapshot"));
   }
+  for (const std::string& name : report->unfinished_rollbacks)
+    text += fmt::format("\nA rollback is unfinished. Start ecvold and repeat `ecvol snapshot rollback {}`.", name);
   context.print_result({{"checked_row_count", report->checked_row_count},
                         {"mismatched_row_count", report->mismatched_row_count},
                         {"first_mismatched_rows", report->first_mismatched_rows},
@@ -158,7 +160,8 @@ Status run_check(CommandContext& context, const OfflineOptions& options) {
                         {"clone_count", report->clone_count},
                         {"orphaned_clones", report->orphaned_clones},
                         {"snapshot_count", report->snapshot_count},
-                        {"damaged_snapshots", report->damaged_snapshots}},
+                        {"damaged_snapshots", report->damaged_snapshots},
+                        {"unfinished_rollbacks", report->unfinished_rollbacks}},
                        text);
   return {};
 }

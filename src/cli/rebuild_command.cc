@@ -1,6 +1,7 @@
 #include "cli/rebuild_command.h"
 
 #include <thread>
+#include <utility>
 
 #include "admin/health.h"
 #include "base/units.h"
@@ -25,13 +26,18 @@ Status run_rebuild_wait(const CommandContext& context) {
   return {};
 }
 
-Status wait_for_scrub(CommandContext& context) {
+// `was_active` is set if the controller has already answered as the active one.
+Status wait_for_scrub(CommandContext& context, bool was_active = false) {
   const Duration timeout = context.timeout.value_or(kUnlimitedTimeout);
   const TimePoint deadline = Clock::now() + timeout;
   const AdminClient client = make_poll_client(context);
   while (true) {
     const Result<SetStatus> status = client.get_status();
     ECVOL_RETURN_IF_ERROR(status.status());
+    if (std::exchange(was_active, status->is_active) && !status->is_active) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the controller is no longer active; run `ecvol scrub wait` on its successor");
+    }
     if (is_serving(*status) && status->scrub.state == ScrubState::kIdle) {
       if (status->scrub.completed_count == 0 && !was_cancelled(status->scrub))
         return make_error(ErrorCode::kFailedPrecondition, "no scrub has run; start one with `ecvol scrub start`");
@@ -55,7 +61,7 @@ Status wait_for_scrub(CommandContext& context) {
 Status run_scrub_start(CommandContext& context, bool is_waiting) {
   const Result<Json> response = context.make_client().send_request("scrub/start");
   ECVOL_RETURN_IF_ERROR(response.status());
-  if (is_waiting) return wait_for_scrub(context);
+  if (is_waiting) return wait_for_scrub(context, /*was_active=*/true);
   context.print_result(*response, "Started a scrub.");
   return {};
 }

@@ -102,7 +102,8 @@ Result<NbdExportProperties> AccessPolicy::authorize_client(const NbdClientInfo& 
   const bool is_read_only = policy.is_read_only || !may_write;
   return NbdExportProperties{.is_read_only = is_read_only,
                              .supports_multiple_connections = is_read_only || !policy.is_single_writer,
-                             .supports_fast_zero = true};
+                             .supports_fast_zero = true,
+                             .retains_blocks = true};
 }
 
 }  // namespace ecvol

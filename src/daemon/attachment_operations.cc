@@ -30,6 +30,11 @@ bool is_of_host(const Attachment& attachment, const nbd::HostIdentity& host) {
   return attachment.process.host_name == host.name && attachment.process.machine_id == host.machine_id;
 }
 
+AttachedProcess get_process(const nbd::AttachmentRequest& request) {
+  return {request.host.name, request.host.machine_id, request.process.boot_id, request.process.pid,
+          request.process.start_time};
+}
+
 nbd::AttachmentEntry make_entry(const VolumeInfo& volume, const Attachment& attachment) {
   const AttachedProcess& process = attachment.process;
   return {.volume = format_export_name({.name = volume.name, .identity = volume.identity}),
@@ -52,8 +57,7 @@ Task<Result<AttachmentEntries>> attach_process(ExportProvider& provider, NbdClie
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
   const bool is_read_only = request.is_read_only || volume->properties.is_read_only;
   AttachEvent event{.attachment = {.id = is_read_only ? request.id.substr(0, kReaderIdLength) : request.id,
-                                   .process = {request.host.name, request.host.machine_id, request.process.boot_id,
-                                               request.process.pid, request.process.start_time},
+                                   .process = get_process(request),
                                    .guest = is_read_only ? "" : request.guest,
                                    .is_read_only = is_read_only},
                     .is_incoming = request.is_incoming};
@@ -95,12 +99,23 @@ Task<Status> detach_process(ExportProvider& provider, NbdClientInfo client, Expo
   co_return (co_await volume->volume->get_access().change_attachments(std::move(event))).status();
 }
 
-// An agent asks every set of its fleet, so an absent volume is no refusal.
-Task<Result<AttachmentEntries>> find_volume(ExportProvider& provider, NbdClientInfo client, ExportName export_name) {
+// An agent asks every set of its fleet, so an absent volume is no refusal, unless the name may have passed from this
+// set's volume to another set's (V6).
+Task<Result<AttachmentEntries>> find_volume(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
+                                            std::string client_name) {
   const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
-  if (absl::IsNotFound(volume.status()) || absl::IsPermissionDenied(volume.status())) co_return AttachmentEntries();
-  ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  co_return AttachmentEntries{make_entry(volume->info, {})};
+  if (volume.ok()) co_return AttachmentEntries{make_entry(volume->info, {})};
+  if (!absl::IsNotFound(volume.status()) && !absl::IsPermissionDenied(volume.status())) co_return volume.status();
+  if (!export_name.identity.empty()) co_return AttachmentEntries();
+  const Result<std::vector<std::string>> holders =
+      co_await provider.get_controller().list_former_name_holders(export_name.name);
+  ECVOL_CO_RETURN_IF_ERROR(holders.status());
+  if (std::ranges::count(*holders, client_name) == 0 && std::ranges::count(*holders, kAnyNameHolder) == 0)
+    co_return AttachmentEntries();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "client {} may still be using an earlier volume named {}; open the NAME@IDENTITY of `ecvol "
+                       "volume show`",
+                       client_name, export_name.name);
 }
 
 Task<Result<AttachmentEntries>> list_host_entries(ExportProvider& provider, NbdClientInfo client,
@@ -186,7 +201,8 @@ Task<Result<AttachmentEntries>> run_agent_request(ExportProvider& provider, NbdC
   const Result<ExportName> export_name = parse_export_name(request.volume);
   ECVOL_CO_RETURN_IF_ERROR(export_name.status());
   if (request.operation == nbd::AttachmentOperation::kFind)
-    co_return co_await find_volume(provider, std::move(client), *export_name);
+    co_return co_await find_volume(provider, std::move(client), *export_name,
+                                   get_process(request).format_client_name());
   if (!export_name->attachment_id.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "ecvol-agent chooses the attachment; remove '+{}' from the name",
                          export_name->attachment_id);

@@ -185,6 +185,7 @@ Result<Configuration> load_configuration(const ConfigurationSource& source) {
 
   configuration.engine.controller_count = std::max<size_t>(configuration.controllers.size(), 1);
   configuration.engine.is_light_standby = !configuration.controllers.empty();
+  configuration.engine.shares_drives = !configuration.pod.drives.empty();
   configuration.access.requires_tls = configuration.nbd.tls.is_required;
   // Behind a local proxy every client comes from loopback, so configuring credentials ends anonymous access.
   if (std::ranges::count(assignments, kAnonymousKey, &Assignment::key) == 0 &&

@@ -29,6 +29,7 @@ struct PodOptions {
 struct Configuration {
   std::vector<std::string> disks;
   std::string disk_psk_file;  // Empty connects to disk servers in plain text.
+  bool uses_remote_decoding = true;
   std::string listen_address = "127.0.0.1:10809";
   std::string congestion_control = kDefaultCongestionControl;
   std::string socket_path = kDefaultAdminSocketPath;

@@ -48,6 +48,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
   return {
       bind_list_setting("disks", configuration.disks),
       bind_setting("disk_psk_file", configuration.disk_psk_file, make_text_codec()),
+      bind_setting("remote_decoding", configuration.uses_remote_decoding, make_boolean_codec()),
       bind_setting("listen", configuration.listen_address, make_address_codec(/*is_empty_allowed=*/false)),
       bind_setting("congestion_control", configuration.congestion_control,
                    Codec<std::string>{parse_congestion_control, make_text_codec().format_value}),

@@ -150,6 +150,7 @@ Daemon::~Daemon() {
 
 Status Daemon::start_services() {
   ECVOL_RETURN_IF_ERROR(connector_.load_key(configuration_.disk_psk_file));
+  connector_.set_decoding_allowed(configuration_.uses_remote_decoding);
   Result<Listener> nbd_listener = listen_for_clients(configuration_);
   ECVOL_RETURN_IF_ERROR(nbd_listener.status());
   Result<Listener> monitoring_listener = Listener();
@@ -186,6 +187,7 @@ Status Daemon::start_services() {
     unlink(configuration_.socket_path.c_str());
     return known_set.status();
   }
+  if (known_set->set_uuid.empty() && configuration_.engine.shares_drives) known_set = query_served_set(configuration_);
 
   const SocketAddress nbd_address = nbd_listener->address;
   event_log_.record_event(
@@ -203,7 +205,7 @@ Status Daemon::start_services() {
     add_monitoring_routes(*monitoring_server_);
     monitoring_server_->start_serving(*std::move(monitoring_listener));
   }
-  hand_over_coordinator_.emplace(configuration_, *controller_, threads_.get_service_loop(), event_log_);
+  hand_over_coordinator_.emplace(configuration_, *export_provider_, threads_.get_service_loop(), event_log_);
   const auto get_pod_options = [this] {
     const std::lock_guard lock(reload_mutex_);
     return loaded_configuration_.pod;
@@ -300,6 +302,7 @@ SetStatus Daemon::get_status() const {
   SetStatus status = controller_->get_status();
   status.members_file_error = get_message(known_set_file_.get_write_status());
   status.recent_writes_per_second = write_rate_.get_rate();
+  status.recent_host_count = export_provider_->count_recent_hosts();
   return status;
 }
 

@@ -46,6 +46,7 @@ Task<Result<std::vector<nbd::AttachmentEntry>>> ExportProvider::run_attachment_r
 
 Result<nbd::Readiness> ExportProvider::get_readiness(const NbdClientInfo& client) {
   ECVOL_RETURN_IF_ERROR(get_policy()->admit_client(client));
+  recent_hosts_.record_peer(client.peer_address, std::chrono::steady_clock::now());
   const SetStatus status = services_.controller.get_status();
   if (status.state == SetState::kUnavailable) return nbd::Readiness::kUnable;
   if (status.is_active) return is_serving(status) ? nbd::Readiness::kServing : nbd::Readiness::kAble;

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "daemon/exported_volume.h"
+#include "daemon/recent_hosts.h"
 
 namespace ecvol {
 
@@ -45,6 +46,8 @@ class ExportProvider final : public NbdExportProvider {
   std::vector<std::shared_ptr<ExportedVolume>> list_volumes() const;
 
   uint64_t get_refusal_count() const { return refusal_count_; }
+  // The hosts whose agents reach this controller.
+  uint32_t count_recent_hosts() const { return recent_hosts_.count_hosts(std::chrono::steady_clock::now()); }
 
  private:
   Status admit_client(const NbdClientInfo& client);
@@ -60,6 +63,7 @@ class ExportProvider final : public NbdExportProvider {
   const ExportServices services_;
   std::map<Executor*, std::shared_ptr<ExecutorAdmission>> admission_pools_;  // Used on the control executor.
   std::atomic<uint64_t> refusal_count_ = 0;
+  RecentHosts recent_hosts_{nbd::kAnnouncementInterval * 5 / 2};
   // Used on the handshake loop.
   TimePoint refusal_interval_end_;
   uint64_t interval_refusal_count_ = 0;

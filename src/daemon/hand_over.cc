@@ -11,6 +11,12 @@ constexpr Duration kPeerTimeout = 1s;
 constexpr Duration kMaxPeerPollInterval = 1s;
 constexpr Duration kMaxFailbackDelay = 24h;
 
+Result<SetStatus> query_peer(const Configuration& configuration, uint32_t rank) {
+  Result<SetStatus> status = AdminClient("http://" + configuration.controllers[rank], kPeerTimeout).get_status();
+  if (!status.ok() || status->rank == rank) return status;
+  return make_error(ErrorCode::kFailedPrecondition, "it has rank={}", status->rank);
+}
+
 }  // namespace
 
 Status check_successor(const SetStatus& active, const SetStatus& standby) {
@@ -27,17 +33,35 @@ Status check_successor(const SetStatus& active, const SetStatus& standby) {
   return {};
 }
 
-HandOverCoordinator::HandOverCoordinator(const Configuration& configuration, Controller& controller, Executor& executor,
-                                         EventLog& event_log)
-    : configuration_(configuration), controller_(controller), executor_(executor), event_log_(event_log) {
+KnownSet query_served_set(const Configuration& configuration) {
+  for (uint32_t rank = 0; rank < configuration.controllers.size(); ++rank) {
+    if (rank == configuration.engine.rank) continue;
+    const Result<SetStatus> status = query_peer(configuration, rank);
+    if (!status.ok() || !is_serving(*status)) continue;
+    KnownSet known_set{.set_uuid = status->set_uuid};
+    for (const MemberStatus& member : status->members) {
+      // That listener has no authentication, so it must not name a local device.
+      if (member.address.starts_with("nbd://")) known_set.addresses.push_back(member.address);
+    }
+    return known_set;
+  }
+  return {};
+}
+
+HandOverCoordinator::HandOverCoordinator(const Configuration& configuration, const ExportProvider& provider,
+                                         Executor& executor, EventLog& event_log)
+    : configuration_(configuration),
+      provider_(provider),
+      controller_(provider.get_controller()),
+      executor_(executor),
+      event_log_(event_log) {
   if (configuration.engine.rank != 0 && configuration.failback_delay > Duration::zero())
     failback_thread_ = std::jthread(std::bind_front(&HandOverCoordinator::run_failback, this));
 }
 
 Result<SetStatus> HandOverCoordinator::query_successor(uint32_t rank, const SetStatus& own_status) const {
-  Result<SetStatus> status = AdminClient("http://" + configuration_.controllers[rank], kPeerTimeout).get_status();
+  Result<SetStatus> status = query_peer(configuration_, rank);
   ECVOL_RETURN_IF_ERROR(status.status());
-  if (status->rank != rank) return make_error(ErrorCode::kFailedPrecondition, "it has rank={}", status->rank);
   ECVOL_RETURN_IF_ERROR(check_successor(own_status, *status));
   return status;
 }
@@ -64,7 +88,9 @@ std::optional<uint32_t> HandOverCoordinator::find_preferred_rank() const {
   if (own_status.state != SetState::kHealthy) return std::nullopt;
   for (uint32_t rank = 0; rank < configuration_.engine.rank; ++rank) {
     const Result<SetStatus> status = query_successor(rank, own_status);
-    if (status.ok() && !status->has_handed_over) return rank;
+    if (!status.ok() || status->has_handed_over) continue;
+    // This rank would take over first, so a later one is no alternative.
+    return status->recent_host_count >= provider_.count_recent_hosts() ? std::optional(rank) : std::nullopt;
   }
   return std::nullopt;
 }

@@ -6,6 +6,7 @@
 
 #include "daemon/configuration.h"
 #include "daemon/event_log.h"
+#include "daemon/export_provider.h"
 #include "engine/controller/controller.h"
 
 namespace ecvol {
@@ -13,11 +14,15 @@ namespace ecvol {
 // Fails unless `standby` watches the term of `active`, and reaches every member that `active` reaches.
 Status check_successor(const SetStatus& active, const SetStatus& standby);
 
+// For a controller without a record of its set, whose `disks` may be outdated: the set that another of its controllers
+// serves. The result is empty if there is none. Blocks.
+KnownSet query_served_set(const Configuration& configuration);
+
 // Thread-safe.
 class HandOverCoordinator {
  public:
   // Starts a thread if `configuration` has a controller of a lower rank. `executor` awaits the controller's tasks.
-  HandOverCoordinator(const Configuration& configuration, Controller& controller, Executor& executor,
+  HandOverCoordinator(const Configuration& configuration, const ExportProvider& provider, Executor& executor,
                       EventLog& event_log);
 
   // Blocks. Unless the configuration lists no controllers, it first checks that one of them could take over.
@@ -31,6 +36,7 @@ class HandOverCoordinator {
   void run_failback(const std::stop_token& stop_token);
 
   const Configuration& configuration_;
+  const ExportProvider& provider_;
   Controller& controller_;
   Executor& executor_;
   EventLog& event_log_;

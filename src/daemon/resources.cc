@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/idle_work_queue.h"
+
 namespace ecvol {
 
 namespace {
@@ -102,10 +104,12 @@ Status DaemonThreads::start_threads(const ResourceOptions& options) {
   ECVOL_RETURN_IF_ERROR(add_thread({.name = "control-0", .loop = {0ns}}, singletons));
   executors_.control = singletons.back();
 
+  const auto idle_work_queue = std::make_shared<IdleWorkQueue>();
   const auto add_role = [&](uint32_t count, const std::vector<int>& cpus, const EventLoopThreadOptions& role,
                             std::vector<Executor*>& executors) {
     for (uint32_t index = 0; index < count; ++index) {
       EventLoopThreadOptions thread = role;
+      thread.loop.idle_work_queue = idle_work_queue;
       thread.name = fmt::format("{}-{}", role.name, index);
       if (is_pinned) thread.cpus = {cpus[index]};
       ECVOL_RETURN_IF_ERROR(add_thread(std::move(thread), executors));
@@ -113,9 +117,11 @@ Status DaemonThreads::start_threads(const ResourceOptions& options) {
     return Status();
   };
   const Duration poll_duration = options.background_poll_duration;
+  const EventLoopOptions foreground_loop{
+      .max_poll_duration = options.foreground_poll_duration,
+      .sharing_group = std::make_shared<TaskSharingGroup>(options.foreground_thread_count)};
   ECVOL_RETURN_IF_ERROR(add_role(options.foreground_thread_count, placement.foreground_cpus,
-                                 {.name = "foreground", .loop = {options.foreground_poll_duration}},
-                                 executors_.foreground));
+                                 {.name = "foreground", .loop = foreground_loop}, executors_.foreground));
   ECVOL_RETURN_IF_ERROR(add_role(options.destage_thread_count, placement.destage_cpus,
                                  {.name = "destage", .loop = {poll_duration}}, executors_.destage));
   return add_role(options.rebuild_thread_count, placement.rebuild_cpus,

@@ -60,6 +60,10 @@ Task<Status> VolumeExport::write_bytes(uint64_t offset, Bytes data, bool /*force
   return run_request({RequestKind::kWrite, data.size()}, volume_->write_bytes(offset, data, queue_duration_));
 }
 
+Task<Status> VolumeExport::write_block(uint64_t offset, const Block& block, bool /*force_unit_access*/) {
+  return run_request({RequestKind::kWrite, kBlockSize}, volume_->write_block(offset, block, queue_duration_));
+}
+
 Task<Status> VolumeExport::write_zeroes(uint64_t offset, uint64_t length, bool /*force_unit_access*/) {
   return run_request({RequestKind::kZero, length}, volume_->write_zeroes(offset, length, queue_duration_));
 }

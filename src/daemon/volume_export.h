@@ -38,6 +38,7 @@ class VolumeExport final : public NbdExport {
   }
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override;
   Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override;
+  Task<Status> write_block(uint64_t offset, const Block& block, bool force_unit_access) override;
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) override;
   Task<Status> flush_writes() override;
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override;

@@ -1,9 +1,30 @@
 #include "disk_service/disk_service.h"
 
+#include "disk_service/drive_export.h"
 #include "drivers/nbd_disk/disk_description.h"
+#include "drivers/nbd_disk/export_name.h"
+#include "drivers/nbd_disk/nbd_disk.h"
 
 namespace ecvol {
 namespace {
+
+constexpr Duration kSourceTimeout = 2s;
+
+// It reaches no local device, and no server that lacks the key.
+class SourceConnector final : public DiskConnector {
+ public:
+  explicit SourceConnector(std::shared_ptr<const nbd::TlsCredentials> credentials)
+      : credentials_(std::move(credentials)) {}
+
+  Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override {
+    const Result<HostPort> host_port = parse_nbd_disk_address(std::move(address));
+    ECVOL_CO_RETURN_IF_ERROR(host_port.status());
+    co_return co_await connect_nbd_disk(*host_port, options, credentials_);
+  }
+
+ private:
+  const std::shared_ptr<const nbd::TlsCredentials> credentials_;
+};
 
 Result<SocketAddress> resolve_listen_address(const DiskServiceOptions& options) {
   const Result<HostPort> host_port = parse_host_port(options.listen_address);
@@ -87,6 +108,23 @@ EventLoop& DiskService::select_loop(TrafficClass traffic_class) {
   ThreadGroup& own_group = thread_groups_[static_cast<size_t>(traffic_class)];
   ThreadGroup& group = own_group.threads.empty() ? thread_groups_.front() : own_group;
   return group.threads[group.connection_count++ % group.threads.size()]->get_loop();
+}
+
+Task<Result<std::shared_ptr<NbdExport>>> DiskService::open_decoder(NbdOpenRequest request) {
+  if (!request.client.identity) co_return absl::PermissionDeniedError("only a client with a key can decode a member");
+  Result<DecodedMember> member = parse_decoder_name(request.name);
+  ECVOL_CO_RETURN_IF_ERROR(member.status());
+  const Result<std::shared_ptr<const nbd::TlsCredentials>> credentials =
+      nbd::load_client_tls_credentials({.psk_file = options_.psk_file, .user_name = *request.client.identity});
+  ECVOL_CO_RETURN_IF_ERROR(credentials.status());
+  SourceConnector connector(*credentials);
+  EventLoop& loop = select_loop(TrafficClass::kBulk);
+  Result<std::unique_ptr<DiskConnection>> disk =
+      co_await run_on(loop, connect_decoded_disk(connector, *std::move(member), kSourceTimeout));
+  // kUnavailable would close the connection without the message.
+  if (!disk.ok()) co_return make_error(ErrorCode::kNotFound, "cannot decode: {}", get_message(disk.status()));
+  co_return std::make_shared<DriveExport>(*std::move(disk), loop,
+                                          DiskConnectOptions{.traffic_class = TrafficClass::kBulk}, "");
 }
 
 std::string DiskService::describe_drive(DriveIdentity drive) const {

@@ -45,6 +45,8 @@ class DiskService {
   EventLoop& get_handshake_loop() const { return handshake_thread_->get_loop(); }
   // The loop of a new connection. Call it on the handshake loop.
   EventLoop& select_loop(TrafficClass traffic_class);
+  // For an export name with kDecoderNamePrefix. It reads the sources with the key of the client, which must have one.
+  Task<Result<std::shared_ptr<NbdExport>>> open_decoder(NbdOpenRequest request);
   // The NBD_INFO_DESCRIPTION of `drive` on this server.
   std::string describe_drive(DriveIdentity drive) const;
 

@@ -1,6 +1,6 @@
 #include "diskd/drive_server.h"
 
-#include "diskd/drive_export.h"
+#include "disk_service/drive_export.h"
 #include "drivers/nbd_disk/export_name.h"
 #include "engine/checkpoint/previous_path.h"
 #include "io/connection_log.h"
@@ -61,6 +61,7 @@ Task<Result<std::shared_ptr<NbdExport>>> DriveServer::connect_drive(DiskConnectO
 }
 
 Task<Result<std::shared_ptr<NbdExport>>> DriveServer::open_export(NbdOpenRequest request) {
+  if (request.name.starts_with(kDecoderNamePrefix)) co_return co_await service_->open_decoder(std::move(request));
   const Result<DiskConnectOptions> options = parse_export_name(request.name);
   ECVOL_CO_RETURN_IF_ERROR(options.status());
   Result<std::shared_ptr<NbdExport>> handle = co_await connect_drive(*options, request.is_query);

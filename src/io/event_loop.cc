@@ -11,6 +11,8 @@
 #include <csignal>
 #include <span>
 
+#include "base/idle_work_queue.h"
+
 namespace ecvol {
 namespace {
 
@@ -73,7 +75,10 @@ struct EventLoop::KernelState {
 };
 
 EventLoop::EventLoop(EventLoopOptions options)
-    : options_(options), kernel_(std::make_unique<KernelState>()), random_generator_([] {
+    : options_(std::move(options)),
+      sharing_index_(options_.sharing_group ? options_.sharing_group->add_member() : 0),
+      kernel_(std::make_unique<KernelState>()),
+      random_generator_([] {
         std::random_device device;
         return uint64_t{device()} << 32 | device();
       }()) {}
@@ -90,7 +95,7 @@ EventLoop::~EventLoop() {
 }
 
 Result<std::unique_ptr<EventLoop>> EventLoop::create(EventLoopOptions options) {
-  std::unique_ptr<EventLoop> loop(new EventLoop(options));
+  std::unique_ptr<EventLoop> loop(new EventLoop(std::move(options)));
   ECVOL_RETURN_IF_ERROR(loop->initialize());
   return loop;
 }
@@ -140,8 +145,8 @@ void EventLoop::run() {
     complete_operations();
     run_timers();
     run_callbacks();
-    submit_operations();
     run_batch_handlers();
+    submit_operations_and_run_shared_tasks();
     if (!options_.is_cooperative) finish_occupied_interval(get_time() - start_time);
     run_background_handlers();
     submit_operations();
@@ -286,9 +291,12 @@ bool EventLoop::poll_for_events(TimePoint deadline) {
   for (TimePoint now = get_time();; now = yield_cpu(now)) {
     start_occupied_interval(now);
     const bool has_work = collect_events() || has_remote_callbacks_.load();
-    if (!has_work && now < deadline && now >= contention_end_time_) continue;
-    finish_poll_interval(now);
-    return has_work;
+    if (has_work || now >= deadline || now < contention_end_time_) {
+      finish_poll_interval(now);
+      return has_work;
+    }
+    if (options_.sharing_group && options_.sharing_group->try_steal_task(sharing_index_)) continue;
+    if (options_.idle_work_queue) options_.idle_work_queue->try_run_step();
   }
 }
 
@@ -397,6 +405,21 @@ void EventLoop::run_batch_handlers() {
     }
   }
   batch_handlers_.erase(batch_handlers_.begin(), batch_handlers_.begin() + handler_count);
+}
+
+void EventLoop::submit_operations_and_run_shared_tasks() {
+  // An offer saves time only if this thread has something else to do meanwhile.
+  const bool is_offered =
+      options_.sharing_group && shared_tasks_.size() > (kernel_->has_unsubmitted_operation() ? 0 : 1);
+  if (is_offered) options_.sharing_group->offer_tasks(sharing_index_, shared_tasks_);
+  submit_operations();
+  if (is_offered) {
+    options_.sharing_group->join_tasks(sharing_index_);
+  } else {
+    for (SharedTask* const task : shared_tasks_) task->run_on_any_thread();
+  }
+  for (SharedTask* const task : shared_tasks_) task->finish_on_owner_thread();
+  shared_tasks_.clear();
 }
 
 size_t EventLoop::get_background_turn_size() const {

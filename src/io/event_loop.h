@@ -2,8 +2,8 @@
 //
 // One iteration handles I/O events, then expired timers, then the callbacks posted so far, and finally the batch
 // handlers, which send everything that the iteration produced. Requests leave first, so that the disks work on them
-// while the replies are being sent. Background handlers come last and take turns for a
-// limited time, so bulk transfers can share a thread with small requests.
+// while shared tasks send the replies. Background handlers come last and take turns for a limited time, so bulk
+// transfers can share a thread with small requests.
 //
 // Sockets are watched with epoll: an io_uring poll keeps a killed process's sockets open for several milliseconds,
 // which delays failure detection and makes an immediate restart fail to bind (journal/transport.md).
@@ -23,6 +23,7 @@
 #include "base/spinning_mutex.h"
 #include "base/status.h"
 #include "io/file_descriptor.h"
+#include "io/task_sharing_group.h"
 
 struct io_uring_sqe;  // NOLINT(readability-identifier-naming)
 
@@ -38,6 +39,10 @@ struct EventLoopOptions {
   bool is_cooperative = false;
   // Without it the loop has no prepare_operation() and no registered buffers, and runs where io_uring is disabled.
   bool uses_io_uring = true;
+  // While the loop polls, it runs the shared tasks of the group's other loops.
+  std::shared_ptr<TaskSharingGroup> sharing_group = nullptr;
+  // If it finds no such task, it runs a step of this queue's jobs.
+  std::shared_ptr<IdleWorkQueue> idle_work_queue = nullptr;
 };
 
 class DescriptorWatcher {
@@ -101,6 +106,7 @@ class EventLoop final : public Executor {
   // loop is cooperative, also the time that it has spent on anything except waiting and background handlers. Both
   // include the current iteration or poll, so a stalled loop does not look idle.
   Duration get_occupied_duration() const override;
+  IdleWorkQueue* get_idle_work_queue() const override { return options_.idle_work_queue.get(); }
 
   // Reports the current readiness of the non-blocking `descriptor`, and every later change.
   Status watch_descriptor(int descriptor, DescriptorWatcher& watcher);
@@ -111,6 +117,9 @@ class EventLoop final : public Executor {
   // batch handler runs at the end of the next iteration. A background handler may wait for more iterations.
   void schedule_batch(BatchHandler& handler);
   void cancel_batch(BatchHandler& handler);
+  // For a batch handler that is not a background handler. Runs `task` after this iteration's batch handlers, possibly
+  // on an idle loop of the sharing group. No handler or shared task may destroy it before it has finished.
+  void add_shared_task(SharedTask& task) { shared_tasks_.push_back(&task); }
   // How many bytes a background handler should transfer in one turn: few, if it may be delaying something else.
   size_t get_background_turn_size() const;
 
@@ -138,6 +147,7 @@ class EventLoop final : public Executor {
   void run_timers();
   void run_callbacks();
   void run_batch_handlers();
+  void submit_operations_and_run_shared_tasks();
   void run_background_handlers();
   void start_occupied_interval(TimePoint start_time);
   void finish_occupied_interval(Duration duration);
@@ -147,6 +157,7 @@ class EventLoop final : public Executor {
   struct KernelState;
 
   const EventLoopOptions options_;
+  const size_t sharing_index_;  // In options_.sharing_group.
   std::unique_ptr<KernelState> kernel_;
   std::mt19937_64 random_generator_;
   TimerQueue timers_;
@@ -154,6 +165,7 @@ class EventLoop final : public Executor {
   std::vector<Callback> local_callbacks_;
   std::vector<Callback> running_callbacks_;
   std::vector<BatchHandler*> batch_handlers_;
+  std::vector<SharedTask*> shared_tasks_;
   std::deque<BatchHandler*> background_handlers_;
   uint64_t background_only_count_ = 0;  // Consecutive iterations with background handlers and no others.
   TimePoint contention_start_time_;

@@ -174,6 +174,12 @@ bool is_loopback(const SocketAddress& address) {
   }
 }
 
+SocketAddress query_address(int socket, decltype(getsockname)* query) {
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  query(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+  return address;
+}
+
 uint16_t get_port(const SocketAddress& address) {
   if (address.storage.ss_family == AF_INET) return ntohs(view_address<sockaddr_in>(address)->sin_port);
   if (address.storage.ss_family == AF_INET6) return ntohs(view_address<sockaddr_in6>(address)->sin6_port);

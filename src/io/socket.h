@@ -39,6 +39,8 @@ Result<SocketAddress> make_unix_address(const std::string& path);
 std::string format_address(const SocketAddress& address);
 // True for 127.0.0.0/8, ::1 and Unix sockets; false for the wildcard addresses.
 bool is_loopback(const SocketAddress& address);
+// `query` is getsockname or getpeername.
+SocketAddress query_address(int socket, decltype(getsockname)* query);
 uint16_t get_port(const SocketAddress& address);
 
 struct Listener {

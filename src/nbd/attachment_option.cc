@@ -20,6 +20,10 @@ std::string format_document(const nlohmann::json& document) {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
+bool has_process(AttachmentOperation operation) {
+  return operation == AttachmentOperation::kAttach || operation == AttachmentOperation::kFind;
+}
+
 Status check_attachment_request(const AttachmentRequest& request) {
   ECVOL_RETURN_IF_ERROR(check_attachment_field("host name", request.host.name));
   ECVOL_RETURN_IF_ERROR(check_attachment_field("machine id", request.host.machine_id));
@@ -46,8 +50,8 @@ std::string encode_attachment_request(const AttachmentRequest& request) {
     document["volume"] = request.volume;
     document["id"] = request.id;
   }
+  if (has_process(request.operation)) document["process"] = request.process;
   if (request.operation == AttachmentOperation::kAttach) {
-    document["process"] = request.process;
     document["guest"] = request.guest;
     document["is_incoming"] = request.is_incoming;
     document["is_read_only"] = request.is_read_only;
@@ -69,8 +73,8 @@ Result<AttachmentRequest> decode_attachment_request(std::string_view data) {
       document.at("volume").get_to(request.volume);
       document.at("id").get_to(request.id);
     }
+    if (has_process(request.operation)) document.at("process").get_to(request.process);
     if (request.operation == AttachmentOperation::kAttach) {
-      document.at("process").get_to(request.process);
       request.guest = document.value("guest", "");
       request.is_incoming = document.value("is_incoming", false);
       request.is_read_only = document.value("is_read_only", false);

@@ -10,9 +10,10 @@
 // TCP acknowledgement confirms nothing on such a connection.
 //
 // kOptReadiness has no data. Every controller answers at once, with one kRepReadiness whose only byte is a Readiness,
-// and then NBD_REP_ACK.
+// and then NBD_REP_ACK. Each host sends it to every controller once in each kAnnouncementInterval.
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,7 @@ inline constexpr uint32_t kOptProbes = 0x45430002;
 inline constexpr uint32_t kOptReadiness = 0x45430010;
 inline constexpr uint32_t kRepAttachment = 0x45430001;
 inline constexpr uint32_t kRepReadiness = 0x45430010;
+inline constexpr std::chrono::seconds kAnnouncementInterval{10};
 inline constexpr uint32_t kProbeMagic = 0x45435052;
 inline constexpr Command kCommandProbeAnswer{0x4543};
 // The answer follows the requests in transit, so the server must read past a waiting write. At most this many bytes lie
@@ -69,7 +71,9 @@ enum class AttachmentOperation : uint8_t {
   kAttach,  // Returns one entry, which is read-only if the client may not or will not write.
   kDetach,  // Returns no entry. It also succeeds if the attachment or the volume is absent.
   kList,    // Returns the entries of `host` that the client may detach.
-  kFind,    // Returns an entry with only `volume`, or none if the client has no such volume.
+  // Returns an entry with only `volume`, or none if the client has no such volume. It fails instead if `process` may
+  // still be using an earlier volume by that name.
+  kFind,
 };
 
 struct AttachmentRequest {
@@ -81,8 +85,8 @@ struct AttachmentRequest {
   // The entry to detach, or kAttachmentIdLength random hexadecimal digits, whose prefix is the id of a new entry.
   // So a repeated `attach` still tells whether the entry is older than the request.
   std::string id;
+  ProcessIdentity process;  // For kAttach and kFind.
   // For kAttach:
-  ProcessIdentity process;
   std::string guest;          // QEMU's -uuid. Empty for any other process.
   bool is_incoming = false;   // The process is the destination of a live migration.
   bool is_read_only = false;  // The process will not write, and needs only the right to read `volume`.

@@ -159,7 +159,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   void close(std::string_view reason) {
     if (!failure_.ok()) return;
     failure_ = make_error(ErrorCode::kUnavailable, "{}", reason);
-    if (free_submission_indexes_.size() == submissions_.size() && output_.is_empty()) {
+    if (free_submission_indexes_.size() == submissions_.size() && !has_output()) {
       const nbd::RequestHeader header{.type = static_cast<uint16_t>(NbdCommand::kDisconnect)};
       const iovec buffer = nbd::make_iovec(nbd::view_bytes(header));
       channel_.send({&buffer, 1}, false);
@@ -247,10 +247,13 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     finish_turn();
   }
 
+  // The last TLS record of a request may remain in the channel after `output_` has become empty.
+  bool has_output() const { return !output_.is_empty() || channel_.has_unsent_ciphertext(); }
+
   void finish_turn() {
     if (!channel_.is_open() || channel_.is_input_finished()) {
       close("the connection to the NBD server was lost");
-    } else if (channel_.is_readable() || (channel_.is_writable() && !output_.is_empty())) {
+    } else if (channel_.is_readable() || (channel_.is_writable() && has_output())) {
       loop_.schedule_batch(*this);
     } else {
       loop_.cancel_batch(*this);

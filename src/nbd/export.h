@@ -42,6 +42,8 @@ struct NbdExportProperties {
   // write_bytes() has copied data up to this size when it first suspends, so the server reuses the buffer at once.
   // Such an export must admit every request at once, and have no RequestOrder.
   uint64_t max_immediate_write_size = 0;
+  // The server receives a payload of kBlockSize bytes into a Block, and calls write_block().
+  bool retains_blocks = false;
 };
 
 enum class NbdCloseCause : uint8_t {
@@ -106,6 +108,10 @@ class NbdExport {
   virtual void set_arrival_time(TimePoint /*time*/) {}
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) = 0;
   virtual Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) = 0;
+  // The export may keep a reference to `block` in place of a copy.
+  virtual Task<Status> write_block(uint64_t offset, const Block& block, bool force_unit_access) {
+    return write_bytes(offset, block.get_bytes(), force_unit_access);
+  }
   // Serves TRIM too.
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) = 0;
   virtual Task<Status> flush_writes() = 0;

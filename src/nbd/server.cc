@@ -14,12 +14,6 @@ namespace {
 
 enum class StopMode : uint8_t { kNone, kDrain, kClose };
 
-SocketAddress query_address(int socket, decltype(getsockname)* query) {
-  SocketAddress address{.length = sizeof(sockaddr_storage)};
-  query(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.length);
-  return address;
-}
-
 // The part of a connection that other threads can reach. It moves from the handshake loop to the export's loop.
 struct Connection : std::enable_shared_from_this<Connection> {
   explicit Connection(FileDescriptor socket)

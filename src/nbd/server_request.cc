@@ -35,6 +35,11 @@ ServerRequest::ServerRequest(const RequestHeader& header, const Session& session
 }
 
 void ServerRequest::allocate_buffer() {
+  if (get_payload_length() == kBlockSize && !is_rejected() && session_.export_handle->get_properties().retains_blocks) {
+    block_ = Block::allocate();
+    buffer_ = block_.get_bytes();
+    return;
+  }
   allocation_ = PayloadBuffer(get_buffer_size());
   buffer_ = allocation_.get_bytes();
 }
@@ -131,6 +136,7 @@ Task<Status> ServerRequest::execute() {
       if (!direct_read_.parts.empty()) return target.prepare_direct_read(header_.offset, header_.length);
       return target.read_bytes(header_.offset, get_buffer());
     case Command::kWrite:
+      if (block_) return target.write_block(header_.offset, block_, force_unit_access);
       return target.write_bytes(header_.offset, get_buffer(), force_unit_access);
     case Command::kBlockStatus:
       return query_block_status();

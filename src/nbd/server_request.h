@@ -26,8 +26,13 @@ class ServerRequest {
   }
   size_t get_buffer_size() const;
   void allocate_buffer();
-  void release_buffer() { allocation_ = {}; }
-  void discard_unreceived_pages(size_t received_length) const { allocation_.discard_pages_from(received_length); }
+  void release_buffer() {
+    allocation_ = {};
+    block_ = {};
+  }
+  void discard_unreceived_pages(size_t received_length) const {
+    if (allocation_) allocation_.discard_pages_from(received_length);
+  }
   MutableBytes get_buffer() const { return buffer_; }
   // If the export copies this request's payload when it starts, hands over the memory, to be held until then.
   PayloadBuffer take_short_lived_buffer();
@@ -60,6 +65,7 @@ class ServerRequest {
   uint32_t error_;
   NbdDirectRead direct_read_;
   PayloadBuffer allocation_;
+  Block block_;  // In place of allocation_, for an export that retains blocks.
   MutableBytes buffer_;
   size_t prefix_length_ = 0;
   size_t status_length_ = 0;  // Of the chunks of a block status reply, in buffer_.

@@ -112,7 +112,20 @@ void Transmission::handle_events(uint32_t events) {
 
 void Transmission::process_batch() {
   if (!std::exchange(has_received_this_turn_, false)) receive_requests();
-  send_replies();
+  if (order_ && !output_.is_empty()) order_->record_transmission();
+  append_read_replies();
+  if (!is_background() && !output_.is_empty()) return loop_.add_shared_task(*this);
+  run_on_any_thread();
+  finish_on_owner_thread();
+}
+
+void Transmission::finish_on_owner_thread() {
+  while (!replying_requests_.empty() &&
+         replying_requests_.front()->output_end_position <= output_.get_sent_position()) {
+    release_request(take_front(replying_requests_));
+  }
+  if (!replying_requests_.empty()) release_sent_memory(*replying_requests_.front());
+  append_read_replies();
   finish_turn();
 }
 
@@ -465,18 +478,6 @@ bool Transmission::send_probe() {
 
 void Transmission::send_early_probe() {
   if (session_.answers_probes && !probes_.is_awaiting_answer()) send_probe();
-}
-
-void Transmission::send_replies() {
-  if (order_ && !output_.is_empty()) order_->record_transmission();
-  append_read_replies();
-  output_.send_to(channel_, get_turn_size());
-  while (!replying_requests_.empty() &&
-         replying_requests_.front()->output_end_position <= output_.get_sent_position()) {
-    release_request(take_front(replying_requests_));
-  }
-  if (!replying_requests_.empty()) release_sent_memory(*replying_requests_.front());
-  append_read_replies();
 }
 
 void Transmission::release_sent_memory(Request& request) {

@@ -26,7 +26,7 @@ struct TransmissionContext {
 // Lives on the export's event loop. A request passes through: header, memory reservation, payload, the export's
 // admission, the order between connections, execution, reply. Reads wait in a queue of their own, without a buffer, so
 // that no write waits behind them (C5). Under a rate limit, a large request passes the admission before it gets memory.
-class Transmission final : private DescriptorWatcher, private BatchHandler, private PeerTransport {
+class Transmission final : private DescriptorWatcher, private BatchHandler, private SharedTask, private PeerTransport {
  public:
   Transmission(Channel& channel, const Session& session, TransmissionContext context);
 
@@ -78,6 +78,8 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
 
   void handle_events(uint32_t events) override;
   void process_batch() override;
+  void run_on_any_thread() override { output_.send_to(channel_, get_turn_size()); }
+  void finish_on_owner_thread() override;
   uint64_t get_sent_position() const override { return probes_.get_sent_position(); }
   uint64_t query_acknowledged_position() override;
   bool send_probe() override;
@@ -119,7 +121,6 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   Task<Status> wait_for_start(const Request& request, bool is_admitted_by_export);
   void append_reply(std::unique_ptr<Request> request);
   void append_read_replies();
-  void send_replies();
   void release_sent_memory(Request& request);
   void shrink_shared_memory(Request& request, uint64_t byte_count);
   void release_memory(Request& request);

@@ -104,7 +104,8 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
 
 
 @pytest.fixture
-def namespace_cluster(memory_directory: Path) -> Iterator[NamespaceCluster]:
+def namespace_cluster(memory_directory: Path, request: pytest.FixtureRequest) -> Iterator[NamespaceCluster]:
+    """An indirect parameter replaces the option --standby of `ecvol cluster up`."""
     # The namespace lives until this process's input is closed and the nodes have stopped.
     with subprocess.Popen(["unshare", "--map-root-user", "--net", "sh", "-c", "echo ready; cat"],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
@@ -113,7 +114,7 @@ def namespace_cluster(memory_directory: Path) -> Iterator[NamespaceCluster]:
             pytest.skip("network namespaces are unavailable")
         cluster = NamespaceCluster(memory_directory / "cluster", holder.pid)
         try:
-            cluster.start_in_namespace()
+            cluster.start_in_namespace(*getattr(request, "param", ["--standby"]))
             yield cluster
             check_logs(cluster.directory.glob("*.log"))
         finally:

@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -12,12 +13,12 @@ STATUS_PATTERN = re.compile(r"exit_status=(\d+)\n")
 
 
 class Guest:
-    def __init__(self, directory: Path, qemu_arguments: list[str]) -> None:
+    def __init__(self, directory: Path, qemu_arguments: list[str], prefix: Sequence[str] = ()) -> None:
         directory.mkdir()
         self.console_path = directory / "console"
         self.second_serial_path = directory / "ttyS1"
         self.console_offset = 0
-        command = ["qemu-system-x86_64", "-nodefaults", "-display", "none", "-serial", "stdio",
+        command = [*prefix, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-serial", "stdio",
                    "-serial", f"file:{self.second_serial_path}", *qemu_arguments]
         self.log_path = directory / "qemu.log"
         with self.console_path.open("wb") as console, self.log_path.open("wb") as log:

@@ -157,10 +157,10 @@ class NamespaceCluster(Cluster):
     def run_in_namespace(self, *command: object) -> subprocess.CompletedProcess[str]:
         return run_program(*self.prefix, *command)
 
-    def start_in_namespace(self) -> None:
+    def start_in_namespace(self, *arguments: object) -> None:
         self.run_in_namespace("/sbin/ip", "link", "set", "lo", "up", "mtu", 9000)
-        result = self.run_in_namespace(BIN_DIRECTORY / "ecvol", "cluster", "up", self.directory, "--json", "--standby",
-                                       "--disk-size", "128MiB")
+        result = self.run_in_namespace(BIN_DIRECTORY / "ecvol", "cluster", "up", self.directory, "--json",
+                                       "--disk-size", "128MiB", *arguments)
         description = json.loads(result.stdout)
         self.disks, self.controllers = description["disks"], description["controllers"]
         self.select_controller(0)

@@ -8,6 +8,14 @@ import pytest
 from harness import BIN_DIRECTORY, MIB, Cluster, find_free_port, run_program, wait_until
 
 
+def can_use_loop_devices():
+    can_mount = run_program("unshare", "--mount", "true", expected_status=None).returncode == 0
+    return can_mount and os.access("/dev/loop-control", os.W_OK)
+
+
+needs_loop_devices = pytest.mark.skipif(not can_use_loop_devices(), reason="loop devices and mounts are unavailable")
+
+
 class LoopSet(Cluster):
     """Six members and a blank disk. Each is addressed through a symbolic link, like the names in /dev/disk."""
 

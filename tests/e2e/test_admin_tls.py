@@ -8,7 +8,8 @@ from contextlib import closing
 import pytest
 
 from daemon_support import run_json, start_configured_cluster
-from harness import find_free_port, run_ecvol, run_program
+from harness import MIB, find_free_port, run_ecvol, run_program
+from snapshot_model import check_export, create_filled_volume, write_random
 
 
 class RemoteSet:
@@ -104,6 +105,27 @@ def test_only_hosts_open_volumes_until_they_are_restricted_or_revoked(remote_set
     assert "revoked_identities" in remote_set.run_as("viewer", "status", expected_status=1).stderr
     remote_set.reload_configuration("")
     remote_set.open_volume("host", "db")
+
+
+def test_snapshots_are_sent_to_an_https_address_through_an_agent(remote_set, cluster, start_agent):
+    uri, content = create_filled_volume(cluster, "db", 4 * MIB)
+    host_directory = remote_set.directory / "host"
+    agent = start_agent(remote_set.cluster, f"--tls-ca-file={host_directory}/ca-cert.pem",
+                        f"--tls-certificate-file={host_directory}/cert.pem", f"--tls-key-file={host_directory}/key.pem")
+
+    def send_snapshot(role, name, *arguments, **keywords):
+        return cluster.run_admin("--credentials", remote_set.directory / role, "snapshot", "send", f"db/{name}",
+                                 "--to", f"https://127.0.0.1:{remote_set.port}", *arguments, **keywords)
+
+    cluster.run_admin("snapshot", "create", "first", "db")
+    assert "needs an operator" in send_snapshot("viewer", "first", "--to-address", agent.socket,
+                                                expected_status=1).stderr
+    assert "--to-address" in send_snapshot("operator", "first", expected_status=1).stderr
+    assert "in full" in send_snapshot("operator", "first", "--to-address", agent.socket).stdout
+    write_random(uri, MIB, 4096, content)
+    cluster.run_admin("snapshot", "create", "second", "db")
+    assert "since first" in send_snapshot("operator", "second", "--to-address", agent.socket).stdout
+    check_export(agent.get_uri("db/second"), content)
 
 
 def test_request_with_an_id_can_be_repeated_after_a_restart(remote_set):

@@ -142,6 +142,40 @@ def test_interrupted_send_continues_and_notices_another_writer(cluster, vault, h
     assert get_offset() is None
 
 
+def test_full_target_refuses_a_send_and_keeps_its_backups(cluster, vault):
+    uri, content = create_filled_volume(cluster, "db", 8 * MIB)
+    contents: dict[str, bytes] = {}
+
+    def send_with_free_space(name, free_size):
+        """The send fails with `free_size` in the target's set, and then succeeds without the filler."""
+        cluster.run_admin("snapshot", "create", name, "db")
+        vault.create_volume("filler", vault.get_status()["free_bytes"] - free_size)
+        message = send_snapshot(cluster, vault, f"db/{name}", expected_status=1)["error"]["message"]
+        assert message.startswith("in the target's set: no space") and "repeat the command" in message
+        assert list_states(vault) == {f"db/{earlier_name}": "ready" for earlier_name in contents}
+        vault.run_admin("volume", "delete", "filler")
+        contents[name] = bytes(content)
+        return send_snapshot(cluster, vault, f"db/{name}")["copied_bytes"]
+
+    # These lack the space for the volume, for the old content, for the snapshot, and for the growth.
+    assert send_with_free_space("first", 4 * MIB) == 8 * MIB
+    write_random(uri, MIB, 6 * MIB, content)
+    assert send_with_free_space("second", 4 * MIB) == 6 * MIB
+    write_random(uri, 0, 4096, content)
+    assert send_with_free_space("third", 0) == 4096
+    cluster.run_admin("volume", "resize", "db", "--size", 16 * MIB)
+    content += bytes(8 * MIB)
+    assert send_with_free_space("fourth", 4 * MIB) == 0
+
+    # A small change of a large volume needs little space.
+    write_random(uri, 0, 4096, content)
+    cluster.run_admin("snapshot", "create", "fifth", "db")
+    vault.create_volume("filler", vault.get_status()["free_bytes"] - 3 * MIB)
+    send_snapshot(cluster, vault, "db/fifth")
+    for name, expected_content in (contents | {"fifth": content}).items():
+        check_export(f"{vault.uri}/db/{name}", expected_content)
+
+
 def test_backup_unit_keeps_the_last_backups_and_continues_after_a_failure(cluster, vault):
     volumes = {name: create_filled_volume(cluster, name, 2 * MIB) for name in ("db", "web")}
     unit = (REPOSITORY / "packaging/systemd/ecvol-backup@.service").read_text()

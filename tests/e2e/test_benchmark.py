@@ -8,14 +8,8 @@ from xml.etree import ElementTree
 
 import pytest
 
-from harness import BIN_DIRECTORY, check_logs, run_ecvol, run_program, wait_until
-
-BENCH = BIN_DIRECTORY / "ecvol-bench"
-TINY_SET = ["--disk-size", "256MiB", "--volumes", "4", "--threads", "1"]
-SMALLEST_SET = ["--disk-size", "64MiB", "--volumes", "4", "--threads", "1"]
-SHORT_RUN = ["--runs", "1", "--writes-per-second", "1500", "--healthy", "0.5s", "--cycles", "0s", "--duration", "0.5s",
-             "--absence", "0.3s", "--distributions", "skewed"]
-RUN_TIMEOUT = 1800  # A run writes and reads gigabytes, and one thread transfers about 25 MB/s under TSan.
+from benchmark_support import BENCH, RUN_TIMEOUT, SHORT_RUN, SMALLEST_SET, TINY_SET
+from harness import check_logs, run_ecvol, run_program, wait_until
 
 
 def test_run_measures_the_headline_and_removes_its_set(work_directory):

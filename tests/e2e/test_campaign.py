@@ -1,18 +1,13 @@
 """Short runs of `ecvol-bench campaign`. docs/fault-campaign.md describes the long ones."""
 
 import json
-import os
 
 import pytest
 
 from harness import BIN_DIRECTORY, SEVERAL_THREADS, check_logs, run_program
+from loop_set import needs_loop_devices
 
 BENCH = BIN_DIRECTORY / "ecvol-bench"
-
-
-def can_use_loop_devices():
-    can_mount = run_program("unshare", "--mount", "true", expected_status=None).returncode == 0
-    return can_mount and os.access("/dev/loop-control", os.W_OK)
 
 
 def run_campaign(directory, *arguments):
@@ -34,6 +29,7 @@ def test_random_faults_keep_every_promise(memory_directory, seed, data, parity):
     assert report["fault_count"] >= 25
     assert statistics["writes"] > 0 and statistics["reads"] > 0 and statistics["volume_read_backs"] >= 4
     assert statistics["write_zeroes"] > 0 and statistics["trims"] > 0
+    assert statistics["snapshots_clones_and_rollbacks"] > 0
 
 
 def test_random_faults_through_the_agent_keep_every_promise(memory_directory):
@@ -57,9 +53,6 @@ def test_capped_rebuild_resumes_after_crashes(memory_directory):
     report = run_campaign(memory_directory / "campaign", "--rebuild-duration", "20s")
     assert report["fault_counts"]["active_controller_kill"] > 0
     assert report["history"]["statistics"]["rebuilds_resumed_in_new_term"] > 0
-
-
-needs_loop_devices = pytest.mark.skipif(not can_use_loop_devices(), reason="loop devices and mounts are unavailable")
 
 
 @needs_loop_devices

@@ -1,8 +1,9 @@
 """`ecvol disk` on real processes: which disks it refuses, spares, cancellation, confirmation and the list."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
-from daemon_support import list_event_types, run_json
+from daemon_support import fetch_url, list_event_types, run_json
 from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, verify_pattern, wait_until, write_pattern
 
 
@@ -53,6 +54,19 @@ def test_add_spare_overwrites_a_used_disk_only_with_force(cluster):
     assert "--force" in cluster.run_admin("disk", "add-spare", cluster.disks[6]["uri"], expected_status=1).stderr
     cluster.run_admin("disk", "add-spare", cluster.disks[6]["uri"], "--force")
     assert run_json(cluster, "disk", "list")["spares"][0]["is_usable"]
+
+
+def test_scrub_wait_fails_when_its_controller_is_deposed(start_cluster):
+    cluster = start_cluster("--standby")
+    write_pattern(cluster.create_volume("db", "8MiB"), 1)
+    cluster.run_admin("rebuild", "set", "--cap", "16KiB")
+    with ThreadPoolExecutor() as executor:
+        waiter = executor.submit(cluster.run_admin, "scrub", "start", "--wait", expected_status=1)
+        wait_until(lambda: cluster.get_status()["scrub"]["state"] == "running", "the scrub")
+        cluster.run_verb("pause", "controller0")
+        wait_until(lambda: fetch_url(cluster.controllers[1]["http_url"], "/active")[0] == 200, "the takeover")
+        cluster.run_verb("resume", "controller0")
+        assert "no longer active" in waiter.result().stderr
 
 
 def test_risky_commands_need_confirmation_and_background_work_can_be_cancelled(cluster):

@@ -1,8 +1,10 @@
 """`ecvol fleet`, and agents that use a fleet's file."""
 
 import json
+import os
 import random
 import secrets
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -22,6 +24,10 @@ def pod(start_cluster):
 
 def list_placements(pod, **keywords):
     return {volume["name"]: volume["set"] for volume in pod.read_json("volume", "list", **keywords)["volumes"]}
+
+
+def read_export_name(pod, name):
+    return f"{name}@{pod.read_json('volume', 'show', name)['identity']}"
 
 
 def test_volumes_are_placed_found_and_changed_in_any_set(pod, start_agent):
@@ -52,13 +58,86 @@ def test_volumes_are_placed_found_and_changed_in_any_set(pod, start_agent):
 def test_set_that_is_down_is_named_and_the_others_serve(pod, start_agent, start_client):
     for index, name in enumerate(("a", "b")):
         pod.run_fleet("volume", "create", name, "--size", "8MiB", "--set", f"set{index}")
+    export_name = read_export_name(pod, "b")
     pod.apply_to_controllers("pause", "set0")
     wait_until(lambda: list_placements(pod, timeout="1.5s", expected_status=1) == {"b": "set1"}, "the other set's list")
     assert "set set0 is down" in pod.run_fleet("volume", "list", timeout="100ms", expected_status=1).stderr
     pod.apply_to_controllers("kill", "set0")
     assert "--ignore-down-sets" in pod.run_fleet("volume", "create", "a", "--size", "8MiB", timeout="100ms",
                                                  expected_status=1).stderr
-    start_client(start_agent(None, "--fleet", pod.path).get_uri("b")).write_value(1)
+    start_client(start_agent(None, "--fleet", pod.path).get_uri(export_name)).write_value(1)
+
+
+def test_name_is_not_resolved_while_a_set_that_may_have_it_is_down(pod, start_agent):
+    for set_name in ("set0", "set1"):
+        pod.run_command("--set", set_name, "volume", "create", "db", "--size", "8MiB")
+    uri = start_agent(None, "--fleet", pod.path).get_uri("db")
+    pod.apply_to_controllers("pause", "set0")
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(run_program, "qemu-img", "info", uri, expected_status=1)
+        pod.run_fleet("volume", "delete", "db", timeout="2s", expected_status=1)
+        pod.apply_to_controllers("resume", "set0")
+        assert "set0 and set1" in result.result().stderr
+
+
+@pytest.mark.parametrize("arguments", [("rename", "db", "old"), ("delete", "db")])
+def test_client_of_a_name_reaches_no_later_volume_in_another_set(pod, start_agent, start_client, arguments):
+    pod.run_fleet("volume", "create", "db", "--size", "8MiB", "--set", "set0")
+    agent = start_agent(None, "--fleet", pod.path)
+    client = start_client(agent.get_uri("db"))
+    client.write_value(1)
+    os.kill(agent.list_workers()[client.process.pid], signal.SIGKILL)
+    pod.run_fleet("volume", "evict", "db")
+    pod.run_fleet("volume", *arguments)
+    pod.run_fleet("volume", "create", "db", "--size", "8MiB", "--set", "set1")
+    wait_until(lambda: client.process.pid not in agent.list_workers(), "the end of the worker")
+    with pytest.raises(NbdError):
+        client.connect(agent.get_uri("db"))
+    assert "earlier volume named db" in agent.log_path.read_text()
+    assert start_client(agent.get_uri("db")).read_values() == [0]
+
+
+def test_pending_detach_in_a_set_that_is_down_delays_no_other_set(pod, start_agent, start_client):
+    for index, name in enumerate(("a", "b")):
+        pod.run_fleet("volume", "create", name, "--size", "8MiB", "--set", f"set{index}")
+
+    def count_attachments(name, set_name):
+        return len(pod.read_json("volume", "show", name, "--set", set_name)["attachments"])
+
+    agent = start_agent(None, "--fleet", pod.path)
+    client = start_client(agent.get_uri("a"))
+    uri = agent.get_uri(read_export_name(pod, "b"))
+    pod.apply_to_controllers("kill", "set0")
+    client.disconnect()
+    client.connect(uri).write_value(1)
+    client.disconnect()
+    wait_until(lambda: count_attachments("b", "set1") == 0, "the detach in set1")
+    pod.apply_to_controllers("restart", "set0")
+    pod.wait_until_healthy()
+    wait_until(lambda: count_attachments("a", "set0") == 0, "the detach in set0")
+
+
+@pytest.mark.parametrize("content", [None, "", "[sets"])
+def test_attached_volumes_need_neither_the_fleet_file_nor_the_listener(pod, start_agent, start_client, content):
+    agent = start_agent(None, "--fleet", pod.path)
+    clients = {}
+    for index, name in enumerate(("a", "b")):
+        pod.run_fleet("volume", "create", name, "--size", "8MiB", "--set", f"set{index}")
+        clients[index + 1] = start_client(agent.get_uri(name))
+        clients[index + 1].write_value(index + 1)
+    saved_path = pod.path.rename(pod.path.with_suffix(".saved"))
+    if content is not None:
+        pod.path.write_text(content)
+    agent.kill_listener()
+    for verb in ("kill", "restart"):
+        for set_name in ("set0", "set1"):
+            pod.apply_to_controllers(verb, set_name)
+    for value, client in clients.items():
+        assert client.read_values() == [value]
+        client.write_value(value + 2)
+    saved_path.rename(pod.path)
+    agent.start_listener()
+    assert [start_client(agent.get_uri(f"{name}+ro")).read_values() for name in ("a", "b")] == [[3], [4]]
 
 
 def test_name_in_two_sets_opens_neither_volume(pod, start_agent, start_client):

@@ -22,6 +22,13 @@ def wait_for_standby(cluster, rank):
                and all(member["is_reachable"] for member in status["members"]), f"the standby of rank {rank}")
 
 
+def drop_client_packets(cluster):
+    port = urlsplit(cluster.controllers[0]["uri"]).port
+    cluster.run_in_namespace("nft", "add table inet outage; add chain inet outage input { type filter hook input "
+                             f"priority 0; }}; add rule inet outage input tcp dport {port} drop; "
+                             f"add rule inet outage input tcp sport {port} drop")
+
+
 def test_client_does_not_notice_a_hand_over(start_cluster, start_agent, start_client):
     cluster = start_cluster("--servers", 3, LONG_LEASE, data=2, parity=1, disk_size="128MiB")
     cluster.create_volume("db", "32MiB")
@@ -63,13 +70,35 @@ def test_standby_takes_over_from_a_controller_that_only_its_disks_reach(namespac
     cluster.create_volume("db", "8MiB")
     client = start_client(start_agent(cluster).get_uri("db"))
     client.write_value(1)
-    port = urlsplit(cluster.controllers[0]["uri"]).port
-    cluster.run_in_namespace("nft", "add table inet outage; add chain inet outage input { type filter hook input "
-                             f"priority 0; }}; add rule inet outage input tcp dport {port} drop; "
-                             f"add rule inet outage input tcp sport {port} drop")
+    drop_client_packets(cluster)
     client.write_value(2)
     assert client.read_values() == [2]
     wait_until(lambda: cluster.get_status()["has_handed_over"], "the end of the first controller's term")
+
+
+@pytest.mark.parametrize("namespace_cluster", [
+    ["--servers", 5, "--data", 3, "--parity", 2, LONG_LEASE, "--controller-argument=--set=failback_delay=200ms"]
+], indirect=True)
+def test_set_returns_to_rank_0_only_when_the_hosts_reach_it(namespace_cluster, start_agent):
+    cluster = namespace_cluster
+    for name in ("controller0", "controller1"):
+        cluster.run_verb("kill", name)
+    wait_for_service(cluster, 2)
+    drop_client_packets(cluster)
+    start_agent(cluster)
+    wait_until(lambda: cluster.get_status()["recent_host_count"] == 1, "the announcement at rank 2")
+    for rank in (0, 1):
+        cluster.run_in_namespace(BIN_DIRECTORY / "ecvol", "cluster", "restart", cluster.directory, f"controller{rank}")
+        wait_for_standby(cluster, rank)
+    # An agent announces its host at its start, and then every 10 s.
+    start_agent(cluster)
+    wait_until(lambda: cluster.get_status()["recent_host_count"] == 1, "the announcement at rank 1")
+    time.sleep(1)
+    cluster.select_controller(2)
+    assert "lower rank" not in cluster.run_admin("events").stdout
+    cluster.run_in_namespace("nft", "delete table inet outage")
+    start_agent(cluster)
+    wait_for_service(cluster, 0)
 
 
 def test_idle_client_keeps_its_controller_while_another_one_asks_only_the_standby(start_cluster, start_client):

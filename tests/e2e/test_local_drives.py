@@ -4,10 +4,9 @@ import json
 
 import pytest
 
+from benchmark_support import BENCH, RUN_TIMEOUT, SHORT_RUN, SMALLEST_SET, run_scale_model
 from harness import check_logs, run_program
-from test_benchmark import BENCH, RUN_TIMEOUT, SHORT_RUN, SMALLEST_SET
-from test_campaign import needs_loop_devices
-from test_real_size import run_scale_model
+from loop_set import needs_loop_devices
 
 
 @pytest.fixture(autouse=True)

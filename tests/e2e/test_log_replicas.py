@@ -5,8 +5,8 @@ import os
 import pytest
 
 from daemon_support import list_event_types
+from filled_set import FilledSet
 from format_reader import BLOCK_SIZE
-from test_checksums import FilledSet
 
 
 @pytest.mark.parametrize("surviving_index", [0, 5])

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -79,6 +80,27 @@ def test_failed_write_of_the_file_is_repeated(stopped_cluster, work_directory):
         temporary_path.rmdir()
         wait_until(members_path.exists, "the members file", timeout=20)
         wait_until(lambda: run_health().returncode == 0, "health")
+
+
+def test_unwritable_state_directory_is_named_and_stops_no_request_and_no_rebuild(cluster, start_client):
+    client = start_client(cluster.create_volume("db", "8MiB"))
+    temporary_path = cluster.directory / "controller0.members.json.new"
+
+    def block_file():
+        with suppress(FileExistsError):
+            temporary_path.mkdir()
+        return temporary_path.is_dir()
+
+    wait_until(block_file, "a moment between two writes of the file")
+    client.write_value(1)
+    cluster.run_verb("kill", "disk0")
+    cluster.wait_for_state("degraded")
+    cluster.run_admin("disk", "replace", 0, cluster.disks[6]["uri"])
+    client.write_value(2, 4096)
+    cluster.wait_for_state("healthy")
+    assert client.read_values(0, 8192) == [1, 2]
+    wait_until(lambda: "MEMBERS_FILE_OUTDATED" in cluster.run_admin("health", expected_status=None).stdout, "the code")
+    temporary_path.rmdir()
 
 
 @pytest.mark.parametrize("state_directory, expected_text", [(".", "is damaged"), ("missing", "cannot create")])

@@ -3,19 +3,11 @@
 import json
 from xml.etree import ElementTree
 
-from harness import BIN_DIRECTORY, check_logs, run_program
+from benchmark_support import run_scale_model
+from harness import check_logs
 
 PHASES = ["healthy:0.5s", "scrubbing:0.5s", "degraded:0.5s", "catching_up", "rebuilding:10%", "takeover:30%",
           "replacement_restart"]
-
-
-def run_scale_model(directory, *arguments, expected_status=0):
-    result = run_program(BIN_DIRECTORY / "ecvol-bench", "real-size", "--disk-size", "64MiB", "--volumes", "4",
-                         "--threads", "1", "--writes-per-second", "1500", "--block-stride", "128",
-                         "--parent-directory", directory, "--output-directory", directory / "output", *arguments,
-                         timeout=1800, expected_status=expected_status)
-    assert list(directory.glob("*/*.img")) == []
-    return result
 
 
 def test_whole_rebuild_survives_restarts_and_is_read_back_without_two_members(memory_directory):

@@ -4,11 +4,12 @@ import json
 import signal
 import subprocess
 import time
+from urllib.parse import urlsplit
 
 import pytest
 
 from agent import NbdError
-from harness import BIN_DIRECTORY, run_ecvol, run_program, wait_until
+from harness import BIN_DIRECTORY, MIB, run_ecvol, run_program, wait_until
 
 BENCH = BIN_DIRECTORY / "ecvol-bench"
 
@@ -114,6 +115,46 @@ def test_silent_standby_delays_only_the_first_error_of_an_outage(start_cluster, 
             client.write_value(1)
     # A poll for each error would take 60 s.
     assert time.monotonic() - start_time < 55
+
+
+def test_disk_servers_decode_a_rebuild(start_cluster, start_client):
+    cluster = start_spread_set(start_cluster, "pacer.max_bytes_per_second=1MiB")
+    client = start_client(cluster.create_volume("db", "64MiB"))
+    for index in range(64):
+        client.write_value(index + 1, index * MIB, MIB)
+    cluster.run_verb("kill", "disk2")
+    cluster.wait_for_state("degraded")
+    cluster.run_admin("disk", "replace", 2, cluster.disks[6]["uri"])
+    wait_until(lambda: cluster.get_status()["counters"]["remotely_decoded_rows"] > 0, "a decoded row")
+    cluster.run_admin("rebuild", "set", "--cap", 0)
+    cluster.wait_for_state("healthy")
+    for name in ("disk0", "disk1"):
+        cluster.run_verb("kill", name)
+    assert [client.read_values(index * MIB, MIB) for index in range(64)] == [[index + 1] for index in range(64)]
+    assert not any(member["checksum_error_count"] for member in cluster.get_status()["members"])
+
+
+def test_disk_server_checks_a_decoded_member(start_cluster):
+    cluster = start_cluster("--servers", 3, data=2, parity=1, disk_size="128MiB")
+    (cluster.directory / "keys.psk").symlink_to("disks.psk")
+    user_name = (cluster.directory / "keys.psk").read_text().split(":")[0]
+    address = urlsplit(cluster.disks[0]["uri"])
+    for name, expected_error in [("2/1/16/0/0={0},1={1}", ""), ("2/1/16/0/0={0},1=/dev/null", "invalid disk"),
+                                 ("2/1/16/0/0={0},0={1}", "invalid export name"), ("", "invalid export name"),
+                                 ("1/1/16/0/0={0},1={1}", "member=1"), ("2/1/0/0/0={0},1={1}", "strip_block_count=0"),
+                                 ("2/1/16/0/0={0},40={1}", "member=2"), ("2/9/16/0/0={0},1={1}", "parity count")]:
+        export_name = "decode/" + name.format(*(disk["uri"] for disk in cluster.disks)).replace(",", ",,")
+        result = run_program("qemu-img", "info", "--object",
+                             f"tls-creds-psk,id=key,endpoint=client,dir={cluster.directory},username={user_name}",
+                             "--image-opts", f"driver=nbd,host={address.hostname},port={address.port},tls-creds=key,"
+                             f"export={export_name}", expected_status=int(expected_error != ""))
+        assert expected_error in result.stderr
+
+
+def test_disk_server_without_a_key_decodes_nothing(cluster):
+    uris = [disk["uri"] for disk in cluster.disks]
+    result = run_program("qemu-img", "info", f"{uris[0]}/decode/2/1/16/0/0={uris[0]},1={uris[1]}", expected_status=1)
+    assert "only a client with a key" in result.stderr
 
 
 def test_status_counts_the_servers_that_may_fail(start_cluster):

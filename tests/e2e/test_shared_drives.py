@@ -1,7 +1,10 @@
 """A pod's sets share its blank drives, and repair themselves."""
 
+import pytest
+
+from daemon_support import run_daemon
 from fleet_support import Pod
-from harness import wait_until
+from harness import run_ecvol, wait_until
 
 SHORT_DRIVE_TIMEOUT = "engine.spare_timeout=2s"
 
@@ -59,3 +62,46 @@ def test_spare_that_no_member_needs_is_returned_blank(start_cluster):
         pod.run_command("--set", set_name, "disk", "add-spare", pod.cluster.disks[10]["uri"])
         wait_until(lambda: pod.count_log_lines("drive_returned") == count, "the return of the spare")
     wait_until_repaired(pod, [])
+
+
+@pytest.mark.parametrize("has_active_peer", [True, False])
+def test_reinstalled_controller_finds_its_set_after_another_set_has_borrowed_a_bay(start_cluster, has_active_peer):
+    pod = Pod(start_cluster, 6, 2, SHORT_DRIVE_TIMEOUT, "pod.server_timeout=2s", extra_disk_count=1)
+    set_uuid = pod.list_sets()[0]["set_uuid"]
+    first_bay, second_bay = pod.cluster.disks[2], pod.cluster.disks[7]
+    pod.cluster.run_verb("erase", first_bay["name"])
+    wait_until_repaired(pod, [first_bay["uri"]])
+    pod.cluster.run_verb("restart", first_bay["name"])
+    pod.cluster.run_verb("kill", second_bay["name"])
+    wait_until_repaired(pod, [second_bay["uri"]])
+    assert first_bay["uri"] in [member["address"] for member in pod.list_sets()[1]["members"]]
+
+    # The two dead disks leave the set on fewer than half of the listed ones.
+    for name in ("controller1", *(("disk3", "disk4") if has_active_peer else ("controller0", "controller2"))):
+        pod.cluster.run_verb("kill", name)
+    assert "(server0)" in pod.run_fleet("status", timeout="1s", expected_status=1).stdout
+    (pod.cluster.directory / "controller1.members.json").unlink()
+    pod.cluster.run_verb("restart", "controller1")
+    pod.cluster.select_controller(1)
+    wait_until(lambda: pod.cluster.get_status()["set_uuid"] == set_uuid, "the set of the reinstalled controller")
+    for name in ("controller0", "controller2"):
+        pod.cluster.run_verb("kill", name)
+    wait_until(lambda: pod.list_sets()[0].get("set_uuid") == set_uuid, "the service of the reinstalled controller")
+
+
+def test_plan_omits_a_borrowed_drive(start_cluster):
+    pod = Pod(start_cluster, 4, 1, SHORT_DRIVE_TIMEOUT, extra_disk_count=5, data=2, parity=1)
+    pod.cluster.run_verb("kill", "disk1")
+    wait_until_repaired(pod, [pod.cluster.disks[1]["uri"]])
+    members = pod.list_sets()[0]["members"]
+    plan = pod.run_fleet("plan", "--data", 2, "--parity", 1, "--sets", 1).stdout
+    assert [member for member in members if f':{member["address"].rsplit(":")[-1]}"' in plan] == []
+
+
+def test_controller_of_an_unformatted_set_does_not_join_the_set_of_one_listed_disk(start_cluster, work_directory):
+    pod = Pod(start_cluster, 3, 1, extra_disk_count=2, data=2, parity=1)
+    socket_path, uris = work_directory / "new.sock", [disk["uri"] for disk in pod.cluster.disks[2:]]
+    with run_daemon(socket_path, "--disk-psk-file", pod.cluster.directory / "disks.psk",
+                    f"--set=pod.drives=server2={uris[0]}", *uris):
+        wait_until(lambda: "0 sets are on" in run_ecvol("--socket", socket_path, "health", expected_status=None).stdout,
+                   "the refusal")

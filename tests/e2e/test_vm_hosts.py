@@ -21,6 +21,10 @@ GUEST_LOAD = """n=0; while true; do for path in /probe /dev/vdb /dev/vdc; do
   echo $((n + 1)) | dd of=$path bs=4096 seek=$(((n + 1) % 999)) conv=sync,notrunc oflag=direct status=none ||
     echo $path >>/dev/shm/errors;
   done; n=$((n + 1)); echo >>/dev/shm/iterations; done &""".replace("\n", " ")
+# Each write starts after the previous one is durable.
+COUNTER_LOAD = """n=1; while true; do for path in /counter /dev/vdb; do
+  echo $n | dd of=$path bs=4096 conv=sync,notrunc,fsync oflag=direct status=none;
+  done; echo $n >>/dev/shm/counter; n=$((n + 1)); done &""".replace("\n", " ")
 
 
 def run_until_marker(send, stream, command):
@@ -127,3 +131,61 @@ def test_guest_keeps_its_data(start_cluster, work_directory):
         console.wait_for_boot()
         assert console.run_command("cat /markers").split() == ["saved", "moved"]
         assert console.run_command("dd if=/dev/vda bs=4096 skip=700000 count=1 status=none | head -n 1") == "grown"
+
+
+def test_guest_boots_from_a_clone_a_rollback_and_a_backup(start_cluster, work_directory):
+    console = Console()
+    run_program("qemu-img", "convert", "-f", "raw", "-O", "qcow2", os.environ["ECVOL_GUEST_IMAGE"],
+                work_directory / "debian.qcow2")
+    clusters = [start_cluster(disk_size="8GiB"), start_cluster(disk_size="2GiB")]
+
+    def start_guest():
+        host.run_commands("virsh start vm1")
+        console.wait_for_boot()
+
+    def read_counters():
+        """The guest has written each number to its root disk, and then to its data disk."""
+        root_counter, data_counter = map(int, console.run_command("head -qn 1 /counter /dev/vdb").split())
+        assert root_counter - data_counter in (0, 1)
+        return data_counter
+
+    def wait_for_counter():
+        """Returns a number that the guest has written to both disks after this call."""
+        return int(console.run_command(": >/dev/shm/counter; until (($(wc -l </dev/shm/counter) > 2)); do sleep 0.1; "
+                                       "done; sed -n 3p /dev/shm/counter"))
+
+    with run_vm_hosts(work_directory, clusters, SERIAL_PORT.format(console.listener.getsockname()[1])) as hosts:
+        host = hosts[0]
+        host.run_commands("virsh define vm1.xml && " + SECTIONS["Create clones"].replace("vdd", "vda"))
+        host.run_commands("ecvol volume rename web1 vm1-root && ecvol volume create data --size 64MiB && "
+                          "add_disk data vdb")
+        start_guest()
+        console.run_command("head -c 20M /dev/urandom >/random && md5sum /random >/random.md5 && "
+                            "truncate --size 4k /counter && sync")
+        console.run_command(COUNTER_LOAD)
+        earlier_counter = wait_for_counter()
+        host.run_section("Take a snapshot")
+        later_counter = wait_for_counter()
+        assert host.run_section("Back up to another set").count("in full") == 2
+        console.run_command("rm /random && echo upgraded >/marker && sync && fstrim /")
+        backup_counter = wait_for_counter()
+        assert host.run_section("Back up to another set").count("as the changes since") == 2
+        host.run_commands(SECTIONS["Flatten a clone"].replace("web1", "vm1-root"))
+        host.run_commands("for name in web2 web3 debian; do ecvol volume delete $name || exit; done")
+        wait_for_counter()
+
+        host.run_commands("virsh destroy vm1")
+        host.run_section("Roll back")
+        start_guest()
+        console.run_command("md5sum --check /random.md5 && [ ! -e /marker ]")
+        assert earlier_counter <= read_counters() < later_counter
+
+        host.run_commands("virsh destroy vm1")
+        host.run_section("Restore a backup")
+        host.run_commands(SECTIONS["Restore a backup"].replace("vm1-root", "data").replace("restored", "restored-data"))
+        host.run_commands("virsh undefine vm1 && virsh define vm1.xml && add_disk restored vda && "
+                          "add_disk restored-data vdb")
+        start_guest()
+        assert console.run_command("[ ! -e /random ] && cat /marker") == "upgraded"
+        assert read_counters() >= backup_counter
+        assert console.run_command("dmesg | grep -E 'I/O error|EXT4-fs error'; true") == ""

@@ -1,4 +1,5 @@
 """Upgrades sets that an earlier release has left crashed with a full journal: healthy, degraded and during a rebuild.
+The scenario side_by_side runs controllers of both releases on one set instead.
 
 Usage, after `scripts/build release all`:
 PYTHONPATH=tests/e2e /usr/bin/python3 tests/scale/check_upgrade.py OLD_BIN_DIRECTORY [SCENARIO...]
@@ -155,12 +156,59 @@ def check_upgrade(cluster, scenario, old_bin_directory):
           f"and gained its checksums across {crash_count} crashes", flush=True)
 
 
+def check_side_by_side(cluster, _, old_bin_directory):
+    def write_and_verify(value):
+        client = connect_volume(cluster, "db")
+        assert client.pread(MIB, 0) == bytes([value - 1]) * MIB
+        client.pwrite(bytes([value]) * MIB, 0)
+        client.shutdown()
+
+    def has_old_format():
+        result = harness.run_program(old_bin_directory / "ecvol", "examine", cluster.disks[0]["uri"],
+                                     expected_status=None)
+        return result.returncode == 0
+
+    old_programs = patch.object(harness, "BIN_DIRECTORY", old_bin_directory)
+    with old_programs:
+        cluster.start_nodes("--standby")
+        cluster.create_volume("db", 8 * MIB)
+    cluster.run_verb("restart", "controller1")
+    cluster.select_controller(1)
+    wait_until(lambda: "holds the lease" in cluster.get_status()["reason"], "the new standby")
+    cluster.select_controller(0)
+    write_and_verify(1)
+    assert has_old_format()
+
+    # The old controller resumes during or after the conversion, and must not write to the set again.
+    cluster.run_verb("pause", "controller0")
+    cluster.select_controller(1)
+    wait_until(lambda: cluster.get_status()["is_active"], "the takeover")
+    cluster.run_verb("resume", "controller0")
+    cluster.wait_for_state("healthy")
+    write_and_verify(2)
+    cluster.run_verb("kill", "controller1")
+    time.sleep(4)
+    cluster.select_controller(0)
+    with old_programs:
+        old_status = cluster.get_status()
+    assert old_status["state"] in ("standby", "unavailable"), old_status
+    assert not has_old_format()
+    cluster.run_verb("restart", "controller1")
+    cluster.select_controller(1)
+    cluster.wait_for_state("healthy")
+    write_and_verify(3)
+    cluster.run_verb("kill", "controller0")
+    cluster.check_parity()
+    print(f"side_by_side: after the conversion, the old controller reports: {old_status['reason']}", flush=True)
+
+
 def main():
-    for scenario in sys.argv[2:] or ["healthy", "degraded", "rebuilding"]:
+    for scenario in sys.argv[2:] or ["healthy", "degraded", "rebuilding", "side_by_side"]:
         with tempfile.TemporaryDirectory(prefix="ecvol-upgrade-", dir="/dev/shm") as directory:
             cluster = Cluster(Path(directory) / "cluster")
             try:
-                check_upgrade(cluster, scenario, Path(sys.argv[1]))
+                check = check_side_by_side if scenario == "side_by_side" else check_upgrade
+                check(cluster, scenario, Path(sys.argv[1]))
             except AssertionError:
                 for path in cluster.directory.glob("controller*.log"):
                     print(f"--- {path.name}\n{format_log_excerpt(path.read_text(errors='replace'))}")

@@ -34,6 +34,13 @@ Duration AbsenceCheck::get_current_absence(Term& term, const Uuid& disk_uuid) {
 
 void AbsenceCheck::record_progress(Term& term, const Checkpoint& previous, const Layout& layout) {
   const Checkpoint& checkpoint = term.checkpoint;
+  // A pause holds nothing in a set without redundancy (R9).
+  const auto is_rebuild_held = [&](const Checkpoint& state) {
+    const auto members = std::span(state.slots).first(layout.get_member_count());
+    return state.is_rebuild_paused &&
+           (is_pause_unconditional_ ||
+            std::ranges::count_if(members, &MemberRecord::is_out_of_sync) < layout.parity_count);
+  };
   for (const auto& [key, session] : sessions_) {
     const std::optional<uint32_t> slot = checkpoint.find_slot(session.disk_uuid);
     const std::optional<uint32_t> previous_slot = previous.find_slot(session.disk_uuid);
@@ -50,7 +57,7 @@ void AbsenceCheck::record_progress(Term& term, const Checkpoint& previous, const
     const bool has_advanced = record.cursor > previous.slots[*previous_slot].cursor &&
                               scheduler_.get_time() > full_end_times_[session.disk_uuid];
     if (!disk.progress_id &&
-        (is_complete || has_advanced || (checkpoint.is_rebuild_paused && previous.is_rebuild_paused))) {
+        (is_complete || has_advanced || (is_rebuild_held(checkpoint) && is_rebuild_held(previous)))) {
       disk.progress_id = checkpoint.id;
     }
   }

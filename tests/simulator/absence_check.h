@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "engine/format/options.h"
 #include "engine/format/superblock.h"
 #include "simulator/simulated_disk.h"
 
@@ -18,8 +19,11 @@ class AbsenceCheck {
   // Called for each disk that a controller gives up, with a description of that.
   using Observer = std::function<void(const MemberRecord&, const std::string& action)>;
 
-  AbsenceCheck(Scheduler& scheduler, Duration spare_timeout, Observer observer)
-      : scheduler_(scheduler), spare_timeout_(spare_timeout), observer_(std::move(observer)) {}
+  AbsenceCheck(Scheduler& scheduler, const EngineOptions& options, Observer observer)
+      : scheduler_(scheduler),
+        spare_timeout_(options.spare_timeout),
+        is_pause_unconditional_(options.is_pause_unconditional),
+        observer_(std::move(observer)) {}
 
   // `superblock` is the current content of the reserved disk.
   void record_reservation(uint64_t key, ReservationEvent event, const Result<Superblock>& superblock);
@@ -57,6 +61,7 @@ class AbsenceCheck {
 
   Scheduler& scheduler_;
   const Duration spare_timeout_;
+  const bool is_pause_unconditional_;
   const Observer observer_;
   std::map<uint64_t, Term> terms_;
   std::map<uint64_t, Session> sessions_;  // By reservation key.

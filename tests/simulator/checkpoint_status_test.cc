@@ -45,5 +45,21 @@ TEST(CheckpointStatusTest, MovedSetShowsNoRebuildForACopyWhoseTargetIsNotListed)
   set.verify_volumes();
 }
 
+// The switch to a finished copy begins before the checkpoint with the last window's cursor is committed (P5).
+TEST(CheckpointStatusTest, CrashDuringASwitchKeepsTheReportedCheckpoint) {
+  TestSet set(limit_rebuild_rate(make_cluster_options(2, 1), 100ms));
+  set.create_full_volume();
+  SimulatedDisk& target = set.replace_member(0);
+  const auto get_rebuild = [&] { return set.get_status().members[0].rebuild.value(); };
+  while (get_rebuild().checkpoint_bytes < get_rebuild().total_bytes) set.run_for(5us);
+  const uint64_t reported_bytes = get_rebuild().checkpoint_bytes;
+  set.crash_and_discard_caches();
+  const Checkpoint checkpoint = read_superblock(set.get_disk(1))->checkpoint;
+  EXPECT_EQ(checkpoint.slots[checkpoint.find_slot(read_superblock(target)->disk_uuid).value()].cursor * kBlockSize,
+            reported_bytes);
+  set.restart_controller();
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -70,6 +70,20 @@ TEST_F(ChecksumMergeTest, CrashesBetweenSectionsKeepEveryEntry) {
   set.verify_set();
 }
 
+TEST_F(ChecksumMergeTest, DestageRetriesNoRowWhileTheLogIsLoading) {
+  for (uint64_t block = 0; block < 8; ++block) set.require_ok(set.write_blocks(volume, 64 * block));
+  set.crash_controller();
+  set.set_delay_function([](const OperationInfo& operation) {
+    return !operation.is_write() && operation.traffic_class == TrafficClass::kDestage ? Duration(50ms) : Duration();
+  });
+  set.restart_controller();
+  set.wait_until_destaged();
+  EXPECT_GT(get_counter("read_modify_write_rows") + get_counter("reconstruct_write_rows"), 0);
+  EXPECT_EQ(get_counter("deferred_rows"), 0);
+  set.set_delay_function(nullptr);
+  set.verify_set();
+}
+
 TEST_F(ChecksumMergeTest, RebuildYieldsWhileTheLogIsNearlyFull) {
   const VolumeArea area(set.get_cluster());
   const auto delay_merges = [&](const OperationInfo& operation) {

@@ -248,6 +248,8 @@ Task<> Cluster::stop_and_check_parity(Node& node, std::vector<std::string> membe
   if (report->checked_row_count == 0) scheduler_.fail("check_set has checked no row");
   if (!report->orphaned_clones.empty())
     scheduler_.fail("V14: clone {} has no template", report->orphaned_clones.front());
+  if (!report->damaged_snapshots.empty())
+    scheduler_.fail("N3: snapshot {} needs a damaged undo log", report->damaged_snapshots.front());
   if (report->mismatched_row_count > 0) {
     scheduler_.fail(
         "P5: {} of {} rows have wrong parity or a wrong checksum, the first is row {}; wrong checksums by member: {}",

@@ -91,7 +91,7 @@ class Cluster {
   void clear_observers() { observers_.clear(); }
   // Requires that no operator's command names the address of a spare as a replacement.
   void enable_absence_check(AbsenceCheck::Observer observer = nullptr) {
-    absence_check_.emplace(scheduler_, options_.engine.spare_timeout, std::move(observer));
+    absence_check_.emplace(scheduler_, options_.engine, std::move(observer));
   }
 
   // Formats the first k + p disks.

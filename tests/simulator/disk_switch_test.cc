@@ -145,9 +145,16 @@ TEST(DiskSwitchTest, ProgressOfACopyStaysCompleteDuringItsSwitch) {
   set.wait_for_state(SetState::kHealthy);
   set.replace_member(0);
   set.set_delay_function([](const OperationInfo& operation) { return operation.is_write() ? 5ms : 0ms; });
-  set.wait_until([](const SetStatus& status) { return status.counters.at("completed_copies") == 1; });
-  const RebuildStatus rebuild = set.get_status().members[0].rebuild.value();
-  EXPECT_EQ(rebuild.checkpoint_bytes, rebuild.total_bytes);
+  RebuildStatus previous;
+  set.wait_until([&](const SetStatus& status) {
+    const std::optional<RebuildStatus>& rebuild = status.members[0].rebuild;
+    if (!rebuild) return true;
+    EXPECT_GE(rebuild->checkpoint_bytes, std::exchange(previous, *rebuild).checkpoint_bytes);
+    EXPECT_TRUE(status.counters.at("completed_copies") == 0 || rebuild->cursor_bytes == rebuild->total_bytes);
+    return false;
+  });
+  EXPECT_EQ(set.get_status().counters.at("completed_copies"), 1);
+  EXPECT_EQ(previous.checkpoint_bytes, previous.total_bytes);
 }
 
 TEST(DiskSwitchTest, AdoptionEndsACopyWhoseTargetIsNotListed) {

@@ -3,7 +3,6 @@
 
 #include "simulator/monitor.h"
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -118,10 +117,41 @@ TEST(FailoverTest, PromiseDeposesNoControllerOfAWideSetWithPDeadMembers) {
   for (const uint32_t data_count : {5, 10}) EXPECT_EQ(count_depositions_beside_dead_members(data_count), 0);
 }
 
-// journal/bugs/failed-takeover-costs-a-failover.md
 TEST(FailoverTest, PromiseDeposesNoControllerOfANarrowSetWithPDeadMembers) {
-  const uint64_t deposition_count = count_depositions_beside_dead_members(/*data_count=*/4);
-  expect_known_bug("the term has ended", [&] { EXPECT_EQ(deposition_count, 0) << "the term has ended"; });
+  EXPECT_EQ(count_depositions_beside_dead_members(/*data_count=*/4), 0);
+}
+
+// The standby has its promises on members 0 to 3 of a 4+2 set, but member 3 has lost that write. So the controller,
+// which does not reach members 1 and 2, takes the takeover for a failed one.
+TEST(FailoverTest, RefutedTakeoverStopsAlthoughItHadKPromises) {
+  TestSet set(4, 2);
+  Cluster& cluster = set.get_cluster();
+  VolumeModel& volume = set.create_full_volume();
+  Node& controller = set.get_node();
+  const uint64_t term = set.get_status().term;
+  cluster.set_controller_paused(controller, true);
+  Node& standby = cluster.start_controller();
+  for (const uint32_t index : {4, 5}) set.get_disk(index).set_link_state(standby.host, LinkState::kCutOff);
+  for (const uint32_t index : {1, 2}) set.get_disk(index).set_link_state(controller.host, LinkState::kCutOff);
+  set.get_disk(3).set_write_fault_function(
+      [](const OperationInfo&, uint64_t) { return WriteFault{.kind = WriteFault::Kind::kLost}; });
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return standby.controller->get_status().is_active; }, 1s));
+  cluster.set_controller_paused(standby, true);
+  set.run_for(1ms);
+  set.get_disk(3).set_write_fault_function(nullptr);
+  ASSERT_EQ(get_promised_term(set, 0), term + 1);
+  ASSERT_EQ(get_promised_term(set, 3), term);
+
+  cluster.set_controller_paused(controller, false);
+  const auto is_refuted = [&] { return read_superblock(set.get_disk(0))->checkpoint.refuted_term == term + 1; };
+  ASSERT_TRUE(set.get_scheduler().run_until(is_refuted, 1s));
+  cluster.set_controller_paused(controller, true);
+  cluster.set_controller_paused(standby, false);
+  set.select_node(standby);
+  set.wait_until(is_serving);
+  EXPECT_GT(set.get_status().term, term + 1);
+  set.fill_volume(volume);
+  set.verify_volumes();
 }
 
 TEST(FailoverDeathTest, MonitorDoesNotExcuseThePromisesOfASuccessfulTakeover) {

@@ -3,7 +3,6 @@
 
 #include "simulator/checksum_area.h"
 #include "simulator/discard_bad_blocks.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -313,6 +312,10 @@ class HeldHomeWriteTest : public HeldWriteTest {
     }
     return {};
   }
+  Status write_intact_rows_repeatedly() {
+    for (int count = 0; count < 5; ++count) ECVOL_RETURN_IF_ERROR(write_intact_rows());
+    return {};
+  }
 };
 
 TEST_F(HeldHomeWriteTest, IntactRowsStayWritable) {
@@ -410,35 +413,122 @@ TEST_P(HeldRowOverwriteTest, RejournalingUndoesNoWrite) {
   expect_no_loss();
 }
 
-// The row's nine overlay blocks exceed a record, so it cannot be rejournaled.
+// The row's nine overlay blocks exceed a record.
 class HeldWideRowTest : public HeldHomeWriteTest {
  protected:
-  HeldWideRowTest() : HeldHomeWriteTest(/*data_count=*/10) {}
-
-  // Returns the first error.
-  Status write_intact_rows_repeatedly() {
-    Status status;
-    for (int count = 0; count < 5 && status.ok(); ++count) status = write_intact_rows();
-    return status;
-  }
+  HeldWideRowTest() : HeldHomeWriteTest(/*data_count=*/10) { EXPECT_LT(layout.get_max_record_block_count(), 9); }
 };
 
-// journal/bugs/held-home-write-stops-all-writes.md
 TEST_F(HeldWideRowTest, IntactRowsStayWritable) {
-  expect_known_bug("a write to intact rows has failed", [this] {
-    EXPECT_EQ(write_intact_rows_repeatedly(), Status()) << "a write to intact rows has failed";
-  });
+  EXPECT_EQ(write_intact_rows_repeatedly(), Status());
+  get_disk(0).power_on();
+  clear_media_errors({7, 8, 9});
+  expect_no_loss();
 }
 
-TEST_F(HeldWideRowTest, WritesFailWithinTheBoundUntilTheMemberReturns) {
-  ASSERT_LT(layout.get_max_record_block_count(), 9);
+// Some crashes fall between the row's two intents. Its unreadable blocks can be decoded only with the held block.
+TEST_F(HeldWideRowTest, RejournaledBlocksDecodeTheirRowAfterCrashes) {
+  for (Duration delay = 10ms; delay < 30ms; delay += 500us) {
+    set.run_for(delay);
+    set.crash_and_discard_caches();
+    set.restart_controller();
+  }
+  EXPECT_EQ(write_intact_rows_repeatedly(), Status());
+  clear_media_errors({7});
+  set.run_for(3s);
+  for (const uint32_t position : layout.get_data_positions()) EXPECT_EQ(read_block(position), Status());
+  get_disk(0).power_on();
+  expect_no_loss();
+}
+
+// A crash leaves the row's second intent undetermined, and the member that its first intent has written is dead.
+class HeldUndeterminedRowTest : public HeldHomeWriteTest {
+ protected:
+  explicit HeldUndeterminedRowTest(uint32_t data_count = 4, uint32_t changed_count = 1)
+      : HeldHomeWriteTest(data_count), changed_count_(changed_count) {}
+
+  void SetUp() override {
+    const uint32_t last_position = layout.data_count - 1;
+    const auto delay_writes = [this](uint32_t position, uint64_t delayed_block) {
+      get_disk(position).set_delay_function([delayed_block](const OperationInfo& operation) {
+        return operation.is_write() && operation.first_block == delayed_block ? 80ms : 0ms;
+      });
+    };
+    // A write to the next row keeps both intents in the journal.
+    delay_writes(last_position, disk_block + 1);
+    set.require_ok(set.write_blocks(volume, get_volume_block(last_position) + 1));
+    set.run_for(15ms);
+    set.require_ok(write_block(0));
+    set.run_for(15ms);
+    for (const uint32_t position : layout.get_parity_positions()) delay_writes(position, disk_block);
+    for (uint32_t position = 1; position <= changed_count_; ++position)
+      set.start_request(volume, {RequestType::kWrite, get_volume_block(position) * kBlockSize, kBlockSize});
+    set.run_for(15ms);
+    set.crash_and_discard_caches();
+    for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
+    add_media_errors({last_position - 1, last_position, last_position + 1, last_position + 2});
+    set.set_delay_function(nullptr);
+    get_disk(0).power_off();
+    set.restart_controller();
+    ASSERT_EQ(set.get_status().counters.at("undetermined_rows"), 1);
+  }
+  void clear_row_faults() {
+    for (const uint32_t member : layout.get_all_members()) set.get_disk(member).clear_read_faults();
+  }
+
+ private:
+  const uint32_t changed_count_;
+};
+
+TEST_F(HeldUndeterminedRowTest, IntactRowsStayWritable) {
+  EXPECT_EQ(write_intact_rows_repeatedly(), Status());
+  EXPECT_EQ(set.get_scheduler().get_counters()["event.journal_held"], 1);
+  get_disk(0).power_on();
+  clear_row_faults();
+  expect_no_loss();
+}
+
+TEST_F(HeldUndeterminedRowTest, RowIsSolvedAfterCrashes) {
+  for (const Duration delay : {100ms, 0ms, 0ms, 3ms, 7ms, 13ms, 100ms}) {
+    set.run_for(delay);
+    set.crash_and_discard_caches();
+    set.restart_controller();
+    ASSERT_EQ(set.get_status().counters.at("undetermined_rows"), 1);
+  }
+  EXPECT_EQ(write_intact_rows_repeatedly(), Status());
+  clear_row_faults();
+  set.run_for(3s);
+  for (const uint32_t position : layout.get_data_positions()) EXPECT_EQ(read_block(position), Status());
+  get_disk(0).power_on();
+  expect_no_loss();
+}
+
+// With a solved parity, the overlay also has the changed block, whose old content the other parity needs (W4).
+TEST_F(HeldUndeterminedRowTest, ChangedBlockStaysUnwritten) {
+  const Block old_block = get_disk(1).get_media().get_block(disk_block);
+  clear_media_errors({4});
+  set.run_for(1s);
+  EXPECT_EQ(write_intact_rows_repeatedly(), Status());
+  EXPECT_TRUE(std::ranges::equal(get_disk(1).get_media().get_block(disk_block).get_bytes(), old_block.get_bytes()));
+  get_disk(0).power_on();
+  clear_row_faults();
+  expect_no_loss();
+}
+
+// The changed blocks and their witnesses fill a record, which only a segment of 32 KiB permits.
+class HeldFullRecordTest : public HeldUndeterminedRowTest {
+ protected:
+  HeldFullRecordTest() : HeldUndeterminedRowTest(/*data_count=*/16, /*changed_count=*/6) {}
+};
+
+TEST_F(HeldFullRecordTest, WritesFailWithinTheBoundUntilTheMemberReturns) {
   const Status status = write_intact_rows_repeatedly();
   EXPECT_EQ(status.code(), ErrorCode::kUnavailable) << status;
   EXPECT_EQ(set.get_scheduler().get_counters()["event.journal_held"], 1);
   get_disk(0).power_on();
   set.run_for(3s);
   EXPECT_EQ(write_intact_rows(), Status());
-  clear_media_errors({7, 8, 9});
+  clear_row_faults();
   expect_no_loss();
 }
 

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/discard_bad_blocks.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -68,12 +67,10 @@ TEST(LongTrimTest, UnreadablePartialBlockLeavesTheRangeOld) {
   trim_up_to_an_unreadable_block(/*is_crashing=*/true);
 }
 
-// The old head shows that the prepared trim has not committed, whatever the unreadable tail holds.
-TEST(LongTrimTest, TakeoverDropsAPreparedTrimWithAnOldHeadAndAnUnreadableTail) {
-  constexpr uint64_t kLastBlock = 128;
-  TestSet set(4, 2);
-  VolumeModel& volume = set.create_full_volume();
-  const uint64_t disk_block = set.find_home(volume, kLastBlock).disk_block;
+// Crashes the controller while a trim from block 0 to `last_block` is prepared, and both of those blocks are old. The
+// last one is unreadable afterwards.
+void interrupt_prepared_trim(TestSet& set, VolumeModel& volume, uint64_t last_block) {
+  const uint64_t disk_block = set.find_home(volume, last_block).disk_block;
   bool has_catalog_record = false;
   bool is_prepared = false;
   bool has_partial_block_record = false;
@@ -86,7 +83,7 @@ TEST(LongTrimTest, TakeoverDropsAPreparedTrimWithAnOldHeadAndAnUnreadableTail) {
     return is_prepared ? 1min : 0min;
   });
   const auto result =
-      set.start_request(volume, {RequestType::kWriteZeroes, kCellBoundaries[1], kLastBlock * kBlockSize});
+      set.start_request(volume, {RequestType::kWriteZeroes, kCellBoundaries[1], last_block * kBlockSize});
   set.run_for(60ms);
   ASSERT_TRUE(has_partial_block_record);
   ASSERT_FALSE(result->has_value());
@@ -96,6 +93,60 @@ TEST(LongTrimTest, TakeoverDropsAPreparedTrimWithAnOldHeadAndAnUnreadableTail) {
     disk.discard_pending_writes();
     disk.add_read_fault(disk_block, 1, {});
   }
+}
+
+TEST(LongTrimTest, UnreadablePartialBlocksAreZeroedOneByOneAsTheyReturn) {
+  constexpr uint64_t kLastBlock = 128;
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.engine.stores_trim_entries = false;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  const uint64_t head_disk_block = set.find_home(volume, 0).disk_block;
+  ASSERT_NO_FATAL_FAILURE(interrupt_prepared_trim(set, volume, kLastBlock));
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.add_read_fault(head_disk_block, 1, {.duration = 3s});
+  set.restart_controller();
+  set.run_for(1s);
+  EXPECT_EQ(set.read_blocks(volume, 1), Status());
+  EXPECT_FALSE(set.read_blocks(volume, 0).ok());
+  set.run_for(6s);
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+  EXPECT_EQ(set.write_blocks(volume, 0), Status());
+  set.restart_controller();
+  EXPECT_FALSE(set.read_blocks(volume, kLastBlock).ok());
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  set.run_for(3s);
+  set.verify_set();
+}
+
+// The snapshot would keep the old partial blocks beside the zeroed ones. Its creation starts while those are zeroed.
+TEST(LongTrimTest, SnapshotWaitsForUnreadablePartialBlocks) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.engine.stores_trim_entries = false;
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", 768 * kKiB);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  const uint64_t head_disk_block = set.find_home(volume, 0).disk_block;
+  ASSERT_NO_FATAL_FAILURE(interrupt_prepared_trim(set, volume, /*last_block=*/128));
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.add_read_fault(head_disk_block, 1, {});
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 5ms : 0ms; });
+  set.restart_controller();
+  ASSERT_EQ(set.read_blocks(volume, 1), Status());
+  EXPECT_EQ(set.call(set.get_controller().create_snapshots("early", {volume.name}, /*unix_seconds=*/1)).code(),
+            ErrorCode::kUnavailable);
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  set.run_for(3s);
+  set.create_snapshot(volume, "late");
+  set.verify_volumes();
+}
+
+// The old head shows that the prepared trim has not committed, whatever the unreadable tail holds.
+TEST(LongTrimTest, TakeoverDropsAPreparedTrimWithAnOldHeadAndAnUnreadableTail) {
+  constexpr uint64_t kLastBlock = 128;
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  ASSERT_NO_FATAL_FAILURE(interrupt_prepared_trim(set, volume, kLastBlock));
   set.restart_controller();
   set.run_for(3s);
   EXPECT_FALSE(set.read_blocks(volume, kLastBlock).ok());
@@ -124,6 +175,11 @@ class UndecidedTrimTest : public testing::TestWithParam<TrimParameters> {
     return options;
   }
   void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(interrupt_trim());
+    set.restart_controller();
+    set.run_for(3s);
+  }
+  void interrupt_trim() {
     bool has_partial_block_record = false;
     set.set_delay_function([&](const OperationInfo& operation) -> Duration {
       if (!set.is_data_record_write(operation)) return {};
@@ -141,8 +197,6 @@ class UndecidedTrimTest : public testing::TestWithParam<TrimParameters> {
     set.set_delay_function(nullptr);
     for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.discard_pending_writes();
     damage_row();
-    set.restart_controller();
-    set.run_for(3s);
   }
   virtual void damage_row() {
     for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.add_read_fault(home.disk_block, 1, {});
@@ -159,20 +213,55 @@ class UndecidedTrimTest : public testing::TestWithParam<TrimParameters> {
 
 INSTANTIATE_TEST_SUITE_P(IsZeroed, UndecidedTrimTest, testing::Combine(testing::Bool(), testing::Values(false)));
 
-TEST_P(UndecidedTrimTest, WaitsForThePartialBlock) {
-  EXPECT_FALSE(set.read_blocks(volume, 0).ok());
-  EXPECT_FALSE(set.write_blocks(volume, 1).ok());
+// The tenant fails the run if the returned block contradicts the first read, or if a takeover undoes the write.
+TEST_P(UndecidedTrimTest, WholeBlocksAreReadable) {
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+  EXPECT_EQ(set.write_blocks(volume, 1), Status());
+  EXPECT_FALSE(set.read_blocks(volume, kLastBlock).ok());
   EXPECT_EQ(set.write_blocks(volume, volume.size / kBlockSize - 1), Status());
   EXPECT_EQ(set.get_scheduler().get_counters()["event.trim_undecided"], 1);
   set.restart_controller();
+  EXPECT_EQ(set.read_blocks(volume, 0, 2), Status());
+  EXPECT_FALSE(set.read_blocks(volume, kLastBlock).ok());
   clear_read_faults();
+  EXPECT_EQ(set.read_blocks(volume, kLastBlock), Status());
+  EXPECT_EQ(set.write_blocks(volume, kLastBlock), Status());
+  set.restart_controller();
   set.verify_set();
 }
 
-// journal/bugs/long-trim-is-not-atomic.md
-TEST_P(UndecidedTrimTest, WholeBlocksAreReadable) {
-  expect_known_bug("the whole block is unreadable",
-                   [this] { EXPECT_EQ(set.read_blocks(volume, 0), Status()) << "the whole block is unreadable"; });
+TEST_P(UndecidedTrimTest, PartialBlockIsZeroedIfItReturnsBetweenTwoTerms) {
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
+  set.crash_controller();
+  clear_read_faults();
+  for (Duration delay = 0ms; delay < 10ms; delay += 500us) {
+    set.restart_controller();
+    set.run_for(delay);
+  }
+  set.run_for(3s);
+  set.verify_set();
+}
+
+// The first takeover crashes while it zeroes the whole blocks, which a read has shown as zeros.
+class RecommittedTrimTest : public UndecidedTrimTest {
+ protected:
+  void SetUp() override { interrupt_trim(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsZeroed, RecommittedTrimTest, testing::Combine(testing::Bool(), testing::Values(false)));
+
+TEST_P(RecommittedTrimTest, CommitSurvivesACrash) {
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 20ms : 0ms; });
+  set.restart_controller();
+  ASSERT_EQ(set.read_blocks(volume, 0), Status());
+  ASSERT_EQ(set.get_scheduler().get_counters()["event.trim_undecided"], 0);
+  set.crash_controller();
+  set.set_delay_function(nullptr);
+  clear_read_faults();
+  set.restart_controller();
+  set.run_for(3s);
+  set.verify_set();
 }
 
 TEST_P(UndecidedTrimTest, DiscardOfThePartialBlockEndsTheWait) {
@@ -241,8 +330,7 @@ class CorruptRowTrimTest : public UndecidedTrimTest {
     set.complete_scrub();
     set.run_for(3s);
     ASSERT_FALSE(set.read_blocks(volume, kLastBlock).ok());
-    EXPECT_EQ(set.read_blocks(volume, 0).ok(), set.get_cluster().get_options().engine.stores_trim_entries)
-        << "only the stored entries decide the trim";
+    EXPECT_EQ(set.read_blocks(volume, 0), Status());
     for (const auto& [location, block] : original_blocks)
       set.get_disk(location.member_index).get_media().overwrite_block(location.disk_block, block);
     set.complete_scrub();

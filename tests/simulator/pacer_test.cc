@@ -328,7 +328,7 @@ class OverloadTest : public testing::TestWithParam<uint64_t> {
     return rate;
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, OverloadTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, OverloadTest, testing::Values(1, 2, 4));
 
 TEST_P(OverloadTest, RebuildWithoutRedundancyKeepsAShare) {
   EXPECT_GT(measure_rate(/*has_redundancy=*/false, 0), 0.185);

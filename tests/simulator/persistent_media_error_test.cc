@@ -31,5 +31,28 @@ TEST(PersistentMediaErrorTest, RepairsOfUnusedTableRowsPause) {
   set.verify_set();
 }
 
+// Each read of a bad block marks the parities again, whose repairs then fence the row until a checkpoint (R2).
+TEST(PersistentMediaErrorTest, RepeatedRepairsOfARowDoNotStarveItsDestage) {
+  TestSet set(4, 3);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  for (const uint32_t distance : {0, 1, 2}) {
+    set.get_disk((home.member_index + distance) % 7).add_read_fault(home.disk_block, 1, {.is_cleared_by_write = false});
+  }
+  Duration max_delay{};
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_EQ(set.write_blocks(volume, 6), Status());
+    const TimePoint start_time = set.get_scheduler().get_time();
+    do {
+      for (const uint64_t block : {0, 2, 4})
+        set.start_request(volume, {RequestType::kRead, block * kBlockSize, kBlockSize});
+      set.run_for(200us);
+    } while (set.get_status().destage_backlog_bytes != 0 && set.get_scheduler().get_time() < start_time + 1s);
+    max_delay = std::max(max_delay, set.get_scheduler().get_time() - start_time);
+  }
+  EXPECT_GT(set.get_status().counters.at("fenced_rows"), 0);
+  EXPECT_LT(to_seconds(max_delay), 0.05);
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

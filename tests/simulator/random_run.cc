@@ -177,6 +177,7 @@ RunReport run_seed(uint64_t seed, bool is_tracing) {
   Scheduler& scheduler = cluster.get_scheduler();
   const std::string geometry = fmt::format("{}+{}", options.format.data_count, options.format.parity_count);
   scheduler.trace("geometry {}", geometry);
+  if (seed % 4 == 1) cluster.get_disks().front().enable_decoding();
   cluster.format_disks();
   const TimePoint start_time = scheduler.get_time();
   RandomRun run(cluster);

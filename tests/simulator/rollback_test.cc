@@ -1,4 +1,6 @@
 // Bookmarks, the changes between snapshots, and rollback (N14 to N16), against a model of the volume's bytes.
+#include "engine/controller/offline.h"
+#include "simulator/discard_bad_blocks.h"
 #include "simulator/snapshot_set.h"
 
 namespace ecvol::simulator {
@@ -77,6 +79,11 @@ class RollbackSet : public SnapshotSet {
     set_delay_function(nullptr);
     restart_controller();
     ECVOL_CHECK(get_database_info().rollback_name == name);
+  }
+
+  CheckReport stop_and_check() {
+    require_ok(get_scheduler().run_task(get_cluster().stop_controller(get_node(), StopMode::kDrain)));
+    return get_scheduler().run_task(check_set(get_cluster().get_connector(), get_member_addresses(), nullptr)).value();
   }
 
   Content content = Content(kVolumeSize);
@@ -230,6 +237,35 @@ TEST(RollbackTest, UnreadableBlockOfTheSnapshotNeedsConsent) {
   set.require_ok(set.call(set.roll_back("a", {.accepts_data_loss = true})));
   for (const uint64_t block : {0, 8, 9, 10}) std::fill_n(&set.snapshots["a"][block * kBlockSize], kBlockSize, 0);
   EXPECT_TRUE(set.read_content() == set.snapshots["a"]);
+}
+
+TEST(SnapshotCheckTest, NamesTheSnapshotsAndBookmarksThatNeedALostKeyBlock) {
+  RollbackSet set;
+  set.take_snapshot("a");
+  set.make_bookmark("a");
+  set.take_snapshot("b");
+  set.write_range(3, 1);
+  set.take_snapshot("c");
+  set.wait_until_destaged();
+  set.damage_row(set.find_key_blocks().at(0));
+  set.complete_scrub();
+  EXPECT_EQ(discard_bad_blocks(set, "db").discarded_row_count, 1);
+  set.clear_read_faults();
+  const CheckReport report = set.stop_and_check();
+  EXPECT_EQ(report.snapshot_count, 3);
+  EXPECT_THAT(report.damaged_snapshots, testing::ElementsAre("db/a", "db/b"));
+  EXPECT_THAT(report.unfinished_rollbacks, testing::IsEmpty());
+}
+
+TEST(SnapshotCheckTest, NamesAnUnfinishedRollback) {
+  RollbackSet set;
+  set.take_snapshot("a");
+  set.write_range(0, 64);
+  set.interrupt_rollback("a");
+  set.wait_for_state(SetState::kHealthy);
+  const CheckReport report = set.stop_and_check();
+  EXPECT_THAT(report.unfinished_rollbacks, testing::ElementsAre("db/a"));
+  EXPECT_THAT(report.damaged_snapshots, testing::IsEmpty());
 }
 
 TEST(CompactionTest, DeletedSnapshotsAfterAnOlderOneTakeNoSpace) {

@@ -548,6 +548,10 @@ void SimulatedDisk::set_link_state(HostId host, LinkState state) {
   release_held_messages();
 }
 
+bool SimulatedConnector::is_decoding_enabled() const {
+  return std::ranges::any_of(disks_, [](const auto& entry) { return entry.second->can_decode(); });
+}
+
 Task<Result<std::unique_ptr<DiskConnection>>> SimulatedConnector::connect_disk(std::string address,
                                                                                DiskConnectOptions options) {
   if (!address.starts_with("nbd://")) co_return make_error(ErrorCode::kInvalidArgument, "invalid address {}", address);

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "engine/disk/disk.h"
+#include "engine/disk/decoded_disk.h"
 #include "simulator/disk_media.h"
 #include "simulator/read_faults.h"
 #include "simulator/scheduler.h"
@@ -77,6 +77,9 @@ class SimulatedDisk {
   // Connection attempts that are in transit no longer reach the disk.
   void change_address() { ++address_serial_; }
   void set_local(bool is_local) { is_local_ = is_local; }
+  // If one disk can, all decode for the terms that start later.
+  void enable_decoding() { can_decode_ = true; }
+  bool can_decode() const { return can_decode_; }
   void set_location(std::string server, std::string rack) {
     server_ = std::move(server);
     rack_ = std::move(rack);
@@ -167,6 +170,7 @@ class SimulatedDisk {
   std::string server_;
   std::string rack_;
   bool is_local_ = false;
+  bool can_decode_ = false;
   bool is_powered_ = true;
   bool is_paused_ = false;
   uint64_t hold_one_in_ = 0;  // Zero holds nothing.
@@ -200,10 +204,16 @@ class SimulatedDisk {
 // The disks by address.
 using AddressMap = std::map<std::string, SimulatedDisk*>;
 
-class SimulatedConnector final : public DiskConnector {
+class SimulatedConnector final : public DiskConnector, public DecoderConnector {
  public:
   SimulatedConnector(const AddressMap& disks, HostId host) : disks_(disks), host_(host) {}
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
+  bool is_decoding_enabled() const override;
+  // The decoder runs in the controller's process, on read-only connections.
+  Task<Result<std::unique_ptr<DiskConnection>>> connect_decoder(std::string /*address*/, DecodedMember member,
+                                                                Duration timeout) override {
+    return connect_decoded_disk(*this, std::move(member), timeout);
+  }
 
  private:
   const AddressMap& disks_;

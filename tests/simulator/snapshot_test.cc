@@ -254,17 +254,25 @@ TEST(SnapshotSpaceTest, OnlySnapshotExpiresDuringAWrite) {
   set.verify_set();
 }
 
-// journal/bugs/write-waits-for-several-expiries.md
-TEST(SnapshotSpaceTest, WriteThatNeedsSeveralExpiriesEndsInTime) {
-  expect_known_bug("a request to host 1 took", [] {
-    SnapshotSet set;
-    for (int index = 0; index < 8; ++index) set.create_snapshot(set.volume, fmt::format("s{}", index));
-    set.create_full_volume();
-    set.set_delay_function([&](const OperationInfo& info) {
-      return info.is_write() && set.is_in_stripe_area(info) ? Duration(40ms) : Duration();
-    });
-    set.require_ok(set.write_blocks(set.volume, 0, 64));
+// Each expiry takes several writes of the slow disks, which only delay a request (P7).
+TEST(SnapshotSpaceTest, WriteThatNeedsSeveralExpiriesOnSlowDisksSucceeds) {
+  SnapshotSet set;
+  std::vector<VolumeModel*> snapshots(8);
+  for (size_t index = 0; index < snapshots.size(); ++index)
+    snapshots[index] = &set.create_snapshot(set.volume, fmt::format("s{}", index));
+  set.create_full_volume();
+  set.get_cluster().suspend_reply_bound_until(kNoDeadline);
+  set.set_delay_function([&](const OperationInfo& info) {
+    return info.is_write() && set.is_in_stripe_area(info) ? Duration(40ms) : Duration();
   });
+  const TimePoint start_time = set.get_scheduler().get_time();
+  EXPECT_EQ(set.write_blocks(set.volume, 0, 64), Status());
+  EXPECT_GT(set.get_scheduler().get_time() - start_time, set.get_cluster().get_options().engine.io_timeout);
+  set.set_delay_function(nullptr);
+  // The 64 copies take five extents, and the newest log has one.
+  ASSERT_EQ(set.get_status().expired_snapshot_count, 4);
+  for (size_t index = 0; index < 4; ++index) set.forget_snapshot(*snapshots[index]);
+  set.verify_set();
 }
 
 TEST(SnapshotSpaceTest, VolumeThatExceedsItsReserveMostLosesASnapshot) {

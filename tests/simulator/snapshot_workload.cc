@@ -1,4 +1,5 @@
 // The snapshot operations of a random run.
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -17,6 +18,10 @@ Task<> Workload::run_snapshot_operation() {
     co_await set_snapshot_reserve();
   } else if (snapshots_.size() >= kMaxModelSnapshotCount || (!snapshots_.empty() && random_.draw_one_in(4))) {
     co_await delete_snapshot(*random_.draw_element(snapshots_).model);
+  } else if (!snapshots_.empty() && random_.draw_one_in(8)) {
+    co_await make_bookmark(snapshots_[random_.draw_below(snapshots_.size())]);
+  } else if (!snapshots_.empty() && random_.draw_one_in(4)) {
+    co_await roll_back_group(*random_.draw_element(snapshots_).model);
   } else {
     co_await create_snapshots();
   }
@@ -49,6 +54,103 @@ Task<> Workload::delete_snapshot(const VolumeModel& snapshot) {
       [&](Controller& controller) { return controller.delete_snapshots(snapshot.get_snapshot_name(), volume_names); },
       ErrorCode::kNotFound);
   if (!status.ok()) scheduler_.fail("delete_snapshots failed: {}", status.ToString());
+}
+
+Task<> Workload::make_bookmark(SnapshotState& snapshot) {
+  snapshot.is_bookmark = true;
+  const VolumeModel& model = *snapshot.model;
+  const std::vector<std::string> volume_names = {model.origin->name};
+  const Status status = co_await repeat_until_decided(
+      "bookmark " + model.name,
+      [&](Controller& controller) {
+        return controller.delete_snapshots(model.get_snapshot_name(), volume_names, /*keeps_bookmarks=*/true);
+      },
+      ErrorCode::kOk);
+  if (!status.ok()) scheduler_.fail("delete_snapshots with keeps_bookmarks failed: {}", status.ToString());
+}
+
+VolumeModel* Workload::draw_change_base(const VolumeModel& snapshot) {
+  std::vector<VolumeModel*> bases;
+  for (const SnapshotState& state : snapshots_) {
+    if (state.model == &snapshot) break;
+    if (state.model->origin == snapshot.origin) bases.push_back(state.model);
+  }
+  return bases.empty() ? nullptr : random_.draw_element(bases);
+}
+
+Task<> Workload::roll_back_group(const VolumeModel& snapshot) {
+  std::vector<VolumeModel*> snapshots;
+  for (const SnapshotState& state : snapshots_) {
+    VolumeModel& model = *state.model;
+    if (model.get_snapshot_name() != snapshot.get_snapshot_name() || model.origin->is_template || state.is_bookmark)
+      continue;
+    if (&model == &snapshot || random_.draw_one_in(2)) snapshots.push_back(&model);
+  }
+  if (snapshots.empty()) co_return;
+  for (const VolumeModel* model : snapshots) co_await close_volume(*model->origin);
+  const RollbackOutcome outcome = co_await repeat_rollback(snapshots);
+  ++scheduler_.get_counters()[outcome == RollbackOutcome::kFinished  ? "rollbacks.finished"
+                              : outcome == RollbackOutcome::kRefused ? "rollbacks.refused"
+                                                                     : "rollbacks.given_up"];
+  for (const VolumeModel* model : snapshots) {
+    VolumeModel& volume = *model->origin;
+    if (outcome == RollbackOutcome::kFinished)
+      volume.first_write_after_rollback = volume.history.roll_back(model->history);
+    if (outcome == RollbackOutcome::kUnknown) {
+      co_await delete_volume(volume);
+    } else {
+      volumes_.push_back(&volume);
+    }
+  }
+}
+
+Task<Workload::RollbackOutcome> Workload::repeat_rollback(const std::vector<VolumeModel*>& snapshots) {
+  const std::string name = snapshots.front()->get_snapshot_name();
+  std::vector<std::string> volume_names;
+  volume_names.reserve(snapshots.size());
+  for (const VolumeModel* snapshot : snapshots) volume_names.push_back(snapshot->origin->name);
+  bool is_started = false;
+  bool may_be_finished = false;
+  for (;; co_await sleep_for(random_.draw_duration({}, 10ms))) {
+    Node* const node = monitor_.get_active_node();
+    if (node == nullptr) continue;
+    const TimePoint start_time = get_time();
+    scheduler_.trace("host {} rollback to {} of {} starts", node->host, name, fmt::join(volume_names, " "));
+    const Result<uint64_t> remaining_size =
+        co_await cluster_.call_node(*node, node->controller->roll_back_volumes(name, volume_names));
+    const Status& status = remaining_size.status();
+    scheduler_.trace("host {} rollback ends: {}", node->host, status.ToString());
+    if (remaining_size.value_or(1) == 0) co_return RollbackOutcome::kFinished;
+    if (!status.ok()) check_rollback_error(*node, snapshots, status, start_time, is_started);
+
+    size_t started_count = 0;
+    for (const VolumeModel* snapshot : snapshots)
+      started_count += (co_await inspect_volume(*snapshot->origin)).rollback_name == name ? 1 : 0;
+    if (started_count % snapshots.size() != 0 || (status.ok() && started_count == 0))
+      scheduler_.fail("N14: {} of {} volumes are being rolled back to {}", started_count, snapshots.size(), name);
+    is_started = started_count != 0;
+    may_be_finished = may_be_finished || is_started || is_undecided(status);
+    if (is_started) ++scheduler_.get_counters()[status.ok() ? "rollbacks.continued" : "rollbacks.interrupted"];
+    if (!is_started && !is_undecided(status))
+      co_return may_be_finished ? RollbackOutcome::kUnknown : RollbackOutcome::kRefused;
+    // A damaged row may block it for good.
+    if ((absl::IsDataLoss(status) || (!status.ok() && monitor_.is_data_loss_permitted())) && random_.draw_one_in(4))
+      co_return RollbackOutcome::kUnknown;
+  }
+}
+
+// A started rollback has its space and its snapshot (N14).
+void Workload::check_rollback_error(const Node& node, const std::vector<VolumeModel*>& snapshots, const Status& status,
+                                    TimePoint start_time, bool is_started) {
+  const auto may_lack_blocks = [&](const VolumeModel* snapshot) {
+    return is_snapshot_error_permitted(*snapshot, status);
+  };
+  if (absl::IsDataLoss(status) && std::ranges::any_of(snapshots, may_lack_blocks)) return;
+  if (!is_started && absl::IsNotFound(status) && snapshots.size() == 1) missing_snapshots_.insert(snapshots.front());
+  // The expiry of a snapshot during the preparation gives kFailedPrecondition.
+  const bool is_refusal = absl::IsNotFound(status) || absl::IsResourceExhausted(status) ||
+                          (absl::IsFailedPrecondition(status) && absl::StrContains(status.message(), "preparation"));
+  if (is_started || !is_refusal) check_error(node, status, start_time);
 }
 
 Task<bool> Workload::try_free_log_block(Node& node, const BadBlock& block) {
@@ -85,6 +187,7 @@ bool Workload::is_snapshot_error_permitted(const VolumeModel& snapshot, const St
 }
 
 Task<> Workload::verify_snapshots(Node& node, const VolumeModel& volume, const VolumeInfo& info) {
+  std::vector<VolumeModel*> bases;
   auto listed = info.snapshots.begin();
   const uint64_t part_size = cluster_.get_options().format.max_request_size;
   for (const SnapshotState& state : snapshots_) {
@@ -94,16 +197,23 @@ Task<> Workload::verify_snapshots(Node& node, const VolumeModel& volume, const V
         listed->size_bytes != snapshot.size) {
       scheduler_.fail("snapshot {} with size {} is not listed in its order", snapshot.name, snapshot.size);
     }
-    const bool is_expired = listed++->is_expired;
-    ++scheduler_.get_counters()[is_expired ? "snapshots.expired" : "snapshots.verified"];
-    if (missing_snapshots_.contains(&snapshot) && !is_expired)
+    const bool is_expired = listed->is_expired;
+    if (listed++->is_bookmark != (state.is_bookmark && !is_expired))
+      scheduler_.fail("snapshot {} with is_bookmark={} is listed otherwise", snapshot.name, state.is_bookmark);
+    const bool has_content = !is_expired && !state.is_bookmark;
+    ++scheduler_.get_counters()[is_expired    ? "snapshots.expired"
+                                : has_content ? "snapshots.verified"
+                                              : "snapshots.bookmarks"];
+    if (missing_snapshots_.contains(&snapshot) && has_content)
       scheduler_.fail("a request has not found snapshot {}, which has not expired", snapshot.name);
     for (uint64_t offset = 0; offset < snapshot.size; offset += part_size) {
-      const Request request{RequestType::kRead, offset, std::min(part_size, snapshot.size - offset)};
+      Request request{RequestType::kRead, offset, std::min(part_size, snapshot.size - offset)};
+      if (!bases.empty()) request.change_base = random_.draw_element(bases);
       const Status status = co_await tenant_.send_request(node, snapshot, request);
-      if (absl::IsNotFound(status) != is_expired || (!status.ok() && !is_snapshot_error_permitted(snapshot, status)))
+      if (absl::IsNotFound(status) == has_content || (!status.ok() && !is_snapshot_error_permitted(snapshot, status)))
         scheduler_.fail("snapshot {} with is_expired={} answers {}", snapshot.name, is_expired, status.ToString());
     }
+    if (!is_expired) bases.push_back(&snapshot);
   }
   if (listed != info.snapshots.end()) scheduler_.fail("volume {} lists the snapshot {}", volume.name, listed->name);
   if (info.snapshots.empty() && info.snapshot_bytes != 0)

@@ -37,6 +37,49 @@ TEST(SpareUseTest, FormatRefusesTheSpareOfASetWithALongLease) {
   EXPECT_THAT(get_message(report.status()), testing::HasSubstr("in use"));
 }
 
+// The backoff after the disk's short sessions is a third of the spare timeout (S2).
+TEST(SpareUseTest, DiskThatRecoversShortlyBeforeTheSpareTimeoutStays) {
+  for (Duration duration = 170ms; duration <= 270ms; duration += 20ms) {
+    TestSet set(3, 2);
+    set.create_volume("volume", set.get_status().free_bytes);
+    add_spare(set);
+    set.start_load();
+    set.get_disk(0).set_full(true, /*tears_writes=*/false);
+    set.run_for(duration);
+    set.get_disk(0).set_full(false);
+    set.run_for(set.get_cluster().get_options().engine.spare_timeout);
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    EXPECT_EQ(set.get_status().counters.at("spare_activations"), 0) << "duration=" << to_seconds(duration);
+    set.verify_set();
+  }
+}
+
+// The pause holds nothing in a set without redundancy (R9), so it does not excuse the disk's lack of progress.
+TEST(SpareUseTest, SpareReplacesAFlappingDiskDuringAPauseWithoutRedundancy) {
+  ClusterOptions options = make_cluster_options(2, 1);
+  options.engine.is_pause_unconditional = false;
+  TestSet set(options);
+  set.get_cluster().enable_absence_check();
+  set.restart_controller();  // The check has to see the start of each session.
+  set.create_volume("volume", set.get_status().free_bytes);
+  const std::string address = set.get_cluster().get_address(add_spare(set));
+  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.start_load();
+  SimulatedDisk& disk = set.get_disk(0);
+  disk.power_off();
+  set.run_for(options.engine.spare_timeout * 2 / 3);
+  // This session confirms several checkpoints, and catches no row up.
+  disk.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_in_stripe_area(operation) ? 90ms : 0ms; });
+  disk.power_on();
+  set.run_for(60ms);
+  disk.power_off();
+  set.wait_until([&](const SetStatus& status) { return status.members[0].address == address; });
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.wait_for_state(SetState::kHealthy);
+  set.verify_volumes();
+}
+
 // With two device nodes, the claim of one does not end the spare's writes through the other.
 TEST(SpareUseTest, SpareIsNotClaimedThroughAnotherAddress) {
   TestSet set(3, 2);

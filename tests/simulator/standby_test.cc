@@ -225,6 +225,22 @@ TEST(RivalStandbyTest, OneServesAlthoughTheDiskInBothQuorumsLosesItsWrites) {
   expect_one_serving_rival(set, nodes);
 }
 
+// The disk answers reads, and refuses reservations while it holds a write of the crashed controller (L2).
+TEST(RivalStandbyTest, DiskThatHoldsAWriteIsNotTakenForAPreemption) {
+  TestSet set(2, 1);
+  set.create_full_volume();
+  set.get_disk(0).hold_requests();
+  set.run_for(20ms);
+  set.crash_controller();
+  set.get_disk(0).hold_requests(/*one_in=*/0);
+  set.start_controller();
+  set.run_for(set.get_cluster().get_reply_bound());
+  ASSERT_EQ(set.get_status().state, SetState::kDegraded) << describe_status(set.get_status());
+  set.verify_volumes();
+  set.get_disk(0).release_held_requests();
+  set.verify_set();
+}
+
 TEST(SlowWriteStandbyTest, NeverPreemptsTheController) {
   expect_known_bug("the standby has ended sessions", [] {
     TestSet set(4, 2);

@@ -78,6 +78,37 @@ TEST(BootTest, AdmittedClientGetsNoErrorWhicheverDrivesAreLate) {
   }
 }
 
+// The controller records the beginning of an outage on the disks that stop last.
+TEST(BootTest, AdmittedClientGetsNoErrorIfTheDisksStoppedBeforeTheController) {
+  for (const bool is_killed : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_killed={}", is_killed));
+    RebuildingSet set;
+    for (const uint32_t member : {5, 4, 3, 2, 1, 0}) {
+      set.get_disk(member).power_off();
+      set.run_for(200ms);
+    }
+    if (!is_killed) {
+      ASSERT_FALSE(
+          set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain)).ok());
+    }
+    set.reboot_server({4, 5});
+    set.run_for(1s);
+    EXPECT_FALSE(set.try_open_volume());
+    for (const uint32_t member : {4, 5}) set.get_disk(member).power_on();
+    ASSERT_TRUE(set.try_open_volume());
+    EXPECT_EQ(set.read_blocks(set.volume, set.volume.size / kBlockSize - 64, 64), Status());
+    EXPECT_EQ(set.write_blocks(set.volume, 0), Status());
+  }
+}
+
+TEST(BootTest, RestartInALongOutageDoesNotWait) {
+  RebuildingSet set;
+  for (const uint32_t member : {4, 5}) set.get_disk(member).power_off();
+  set.run_for(4s);
+  set.reboot_server({4, 5});
+  EXPECT_EQ(set.read_blocks(set.volume, 0), Status());
+}
+
 TEST(BootTest, RemainingBlocksAreServedIfTheDrivesStayAway) {
   RebuildingSet set;
   set.reboot_server({4, 5});

@@ -7,6 +7,13 @@ Status make_crash_error() {
   return {ErrorCode::kAborted, "the controller has crashed"};
 }
 
+// As in the NBD server, a payload of one block is passed as a Block, at any offset.
+Task<Status> write_payload(Volume& handle, uint64_t offset, Bytes payload) {
+  if (payload.size() != kBlockSize) co_return co_await handle.write_bytes(offset, payload);
+  const Block block = Block::copy_from(payload.data());
+  co_return co_await handle.write_block(offset, block, {});
+}
+
 }  // namespace
 
 Tenant::Tenant(Cluster& cluster) : cluster_(cluster), scheduler_(cluster.get_scheduler()) {
@@ -42,7 +49,8 @@ std::vector<VolumeModel*> Tenant::add_snapshots(const std::string& name, std::sp
                                                               .origin = volume});
     snapshots.push_back(&snapshot);
     for (const auto& [id, times] : volume->write_times) {
-      if (!snapshot.history.find_outcome(id)) writes.push_back({&snapshot, id});
+      if (id >= volume->first_write_after_rollback && !snapshot.history.find_outcome(id))
+        writes.push_back({&snapshot, id});
     }
   }
   for (const VolumeModel* snapshot : snapshots) concurrent_writes_[snapshot] = writes;
@@ -129,8 +137,31 @@ Task<Status> Tenant::execute_read(Node& node, VolumeModel& volume, Volume& handl
   const Status status = co_await run_ordered_read(node, volume, request, handle.read_bytes(request.offset, buffer));
   if (node.is_crashed) co_return make_crash_error();
   scheduler_.trace("host {} read {} from {} ends: {}", node.host, volume.name, start_time, status.ToString());
-  if (status.ok()) check_content(node, volume, start_time, request.offset, buffer);
-  co_return status;
+  if (!status.ok()) co_return status;
+  check_content(node, volume, start_time, request.offset, buffer);
+  if (request.change_base == nullptr) co_return status;
+  co_return co_await execute_change_query(node, volume, handle, request, buffer);
+}
+
+// A backup skips an unchanged run, so the snapshot's `data` in it counts as a read of the base (N16).
+Task<Status> Tenant::execute_change_query(Node& node, VolumeModel& snapshot, Volume& handle, Request request,
+                                          Bytes data) {
+  VolumeModel& base = *request.change_base;
+  const Result<std::vector<ChangeRun>> runs = co_await run_ordered_read(
+      node, snapshot, request, handle.get_changes(base.get_snapshot_name(), request.offset, request.length));
+  if (node.is_crashed) co_return make_crash_error();
+  scheduler_.trace("host {} changes from {} to {} {}+{}: {}", node.host, base.name, snapshot.name, request.offset,
+                   request.length, runs.status().ToString());
+  if (!runs.ok()) co_return runs.status();
+  uint64_t length = 0;
+  for (const ChangeRun& run : *runs) {
+    ++scheduler_.get_counters()[run.is_changed ? "snapshots.changed_runs" : "snapshots.unchanged_runs"];
+    if (!run.is_changed)
+      check_content(node, base, base.history.begin_read(), request.offset + length, data.subspan(length, run.length));
+    length += run.length;
+  }
+  if (length != request.length) scheduler_.fail("change runs cover length={}, expected {}", length, request.length);
+  co_return Status();
 }
 
 // A client skips an unallocated run, so the answer counts as a read of zeros.
@@ -193,7 +224,7 @@ Task<Status> Tenant::execute_write(Node& node, VolumeModel& volume, Volume& hand
   const bool has_payload = request.type == RequestType::kWrite;
   const std::vector<uint8_t> payload = has_payload ? volume.history.make_payload(write->id) : std::vector<uint8_t>();
   Status status = co_await (abandoned_connection ? *abandoned_connection : connections.main)
-                      .run_request(range, has_payload ? handle.write_bytes(request.offset, payload)
+                      .run_request(range, has_payload ? write_payload(handle, request.offset, payload)
                                                       : handle.write_zeroes(request.offset, request.length));
   check_write_duration(*write, start_time, status.ok());
   if (node.is_crashed) status = make_crash_error();

@@ -11,6 +11,8 @@ namespace ecvol::simulator {
 
 enum class RequestType : uint8_t { kRead, kWrite, kWriteZeroes, kGetAllocation };
 
+struct VolumeModel;
+
 struct Request {
   RequestType type = RequestType::kRead;
   uint64_t offset = 0;  // The offset and the end are cell boundaries.
@@ -18,6 +20,8 @@ struct Request {
   // If set, a write uses a connection that the client closes at once, and its data arrives this much later.
   std::optional<Duration> late_arrival_delay = std::nullopt;
   bool has_zero_payload = false;  // A kWrite whose data is zeros.
+  // A kRead of a snapshot that also queries the changes since this snapshot or bookmark.
+  VolumeModel* change_base = nullptr;
 };
 
 struct WriteTimes {
@@ -35,13 +39,14 @@ struct VolumeModel {
   uint32_t request_count = 0;  // Requests in progress.
   bool is_template = false;
   const VolumeModel* source = nullptr;  // The template, until the clone is flattened.
-  const VolumeModel* origin = nullptr;  // Set for a snapshot.
+  VolumeModel* origin = nullptr;        // Set for a snapshot.
   std::map<VolumeHistory::WriteId, WriteTimes> write_times{};
+  VolumeHistory::WriteId first_write_after_rollback = 0;
 };
 
 // The start of a snapshot's creation.
 struct SnapshotStart {
-  const VolumeModel* volume = nullptr;
+  VolumeModel* volume = nullptr;
   VolumeHistory::LogicalTime time = 0;
 };
 
@@ -89,6 +94,7 @@ class Tenant {
   Task<T> run_ordered_read(Node& node, VolumeModel& volume, Request request, Task<T> read);
   Task<Status> execute_request(Node& node, VolumeModel& volume, Request request);
   Task<Status> execute_read(Node& node, VolumeModel& volume, Volume& handle, Request request);
+  Task<Status> execute_change_query(Node& node, VolumeModel& snapshot, Volume& handle, Request request, Bytes data);
   Task<Status> execute_allocation_query(Node& node, VolumeModel& volume, Volume& handle, Request request);
   void check_content(const Node& node, VolumeModel& volume, VolumeHistory::LogicalTime start_time, uint64_t offset,
                      Bytes data);

@@ -35,6 +35,9 @@ TEST(UnreadableReportTest, ListNamesWhatADiscardGivesUpAheadOfARebuild) {
   for (const uint32_t distance : {1, 4}) set.remove_member((home.member_index + distance) % 6);
   set.get_disk(home.member_index).get_media().set_media_error(home.disk_block);
   ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+  // The cap lets one row pass. Its verification has to use that up before the replacements would let it mark the
+  // blocks.
+  set.run_for(1s);
   for (const uint32_t distance : {1, 4}) set.replace_member((home.member_index + distance) % 6);
   for (const uint32_t distance : {1, 4})
     set.wait_until(

@@ -44,6 +44,13 @@ VolumeHistory VolumeHistory::make_snapshot(LogicalTime start_time) const {
   return snapshot;
 }
 
+VolumeHistory::WriteId VolumeHistory::roll_back(const VolumeHistory& snapshot) {
+  std::ranges::copy(snapshot.writes_, writes_.begin());
+  block_writes_ = snapshot.block_writes_;
+  time_ = std::max(time_, snapshot.time_);
+  return writes_.size();
+}
+
 std::optional<bool> VolumeHistory::find_outcome(WriteId id) const {
   if (id >= writes_.size() || writes_[id].is_excluded) return false;
   return writes_[id].visible_time != kNever ? std::optional(true) : std::nullopt;

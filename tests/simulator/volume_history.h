@@ -38,6 +38,9 @@ class VolumeHistory {
   // The history of a snapshot, which is one atomic read between `start_time` and now. Its reads reveal which of the
   // writes it has that were not visible at `start_time`.
   VolumeHistory make_snapshot(LogicalTime start_time) const;
+  // Takes the content of `snapshot`, which make_snapshot() has returned. No write is in progress. Returns the id of the
+  // next write: ids are not reused, so neither are their patterns.
+  WriteId roll_back(const VolumeHistory& snapshot);
   // Whether the reads so far have shown that the write has taken effect. Nothing if they have not decided it.
   std::optional<bool> find_outcome(WriteId id) const;
 

@@ -15,10 +15,6 @@ constexpr uint64_t kMaxVolumeCount = 5;
 constexpr uint32_t kMaxRequestsPerNode = 48;
 constexpr Duration kMeanRequestInterval = 1200us;
 
-bool is_undecided(const Status& status) {
-  return status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kAborted;
-}
-
 Task<Status> discard_value(Task<Result<uint64_t>> task) {
   co_return (co_await task).status();
 }
@@ -37,7 +33,8 @@ Workload::Workload(Cluster& cluster, Monitor& monitor)
       large_request_percent_(random_.draw_choice<uint64_t>({1, 3, 10})),
       abandoned_write_percent_(random_.draw_choice<uint64_t>({0, 1, 5})),
       has_clones_(random_.draw_one_in(2)),
-      has_snapshots_(mix_bits(cluster.get_options().seed) % 2 == 0) {
+      has_snapshots_(mix_bits(cluster.get_options().seed) % 2 == 0),
+      snapshot_operation_count_(has_snapshots_ ? random_.draw_choice<uint64_t>({1, 2, 6}) : 0) {
   // One layout for all volumes, so that a stale block of any volume has the CRC-32C of the expected one.
   if (!random_.draw_one_in(4))
     tenant_.set_self_checking_layout(kSelfCheckingLayouts[random_.draw_below(kSelfCheckingLayouts.size())]);
@@ -95,6 +92,8 @@ Request Workload::draw_request(const VolumeModel& volume) {
   const uint64_t offset = first_block * kBlockSize + kCellBoundaries[first_cell];
   Request request{type, offset, (first_block + block_count - 1) * kBlockSize + kCellBoundaries[end_cell] - offset};
   request.has_zero_payload = type == RequestType::kWrite && random_.draw_one_in(16);
+  if (type == RequestType::kRead && volume.origin != nullptr && random_.draw_one_in(2))
+    request.change_base = draw_change_base(volume);
   const bool is_write = type == RequestType::kWrite || type == RequestType::kWriteZeroes;
   if (is_write && random_.draw_below(100) < abandoned_write_percent_) {
     request.late_arrival_delay = random_.draw_duration({}, random_.draw_choice<Duration>({100us, 5ms, 100ms}));
@@ -109,6 +108,8 @@ Task<> Workload::send_request(Node& node, VolumeModel& volume, Request request) 
   if (volume.origin != nullptr) ++scheduler_.get_counters()[status.ok() ? "snapshots.read" : "snapshots.read_failed"];
   if (status.ok()) {
     ++successful_request_count_;
+  } else if (absl::IsNotFound(status) && request.change_base != nullptr) {
+    // Either of the two may be gone. verify_snapshots() repeats the query for those that remain.
   } else if (volume.origin == nullptr || !is_snapshot_error_permitted(volume, status)) {
     check_error(node, status, start_time);
   }
@@ -137,7 +138,8 @@ Task<> Workload::generate_volume_operations() {
     is_volume_operation_running_ = true;
     const uint64_t choice = random_.draw_below(4);
     if (has_snapshots_ && !volumes_.empty() && random_.draw_one_in(2)) {
-      co_await run_snapshot_operation();
+      uint64_t count = random_.draw_between(1, snapshot_operation_count_);
+      while (count-- > 0 && !volumes_.empty() && suspension_count_ == 0) co_await run_snapshot_operation();
     } else if (has_clones_ && !volumes_.empty() && !random_.draw_one_in(3)) {
       co_await run_clone_operation();
     } else if (volumes_.empty() || (choice < 2 && volumes_.size() < kMaxVolumeCount)) {
@@ -259,6 +261,10 @@ Task<VolumeInfo> Workload::attempt_operation(std::string verb, const VolumeModel
     ++scheduler_.get_counters()["volumes." + verb + (status.ok() ? "" : "_failed")];
     if (!status.ok()) check_error(*node, status, start_time);
   }
+  co_return co_await inspect_volume(volume);
+}
+
+Task<VolumeInfo> Workload::inspect_volume(const VolumeModel& volume) {
   // An editor runs after every earlier change has committed.
   VolumeInfo info;
   const AttributeEditor copy_info = [&](const VolumeInfo& current) {

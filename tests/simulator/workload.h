@@ -31,10 +31,14 @@ class Workload {
 
  private:
   using VolumeOperation = std::function<Task<Status>(Controller&)>;
+  enum class RollbackOutcome : uint8_t { kFinished, kRefused, kUnknown };
   struct SnapshotState {
     VolumeModel* model = nullptr;
     TimePoint start_time;  // Of its creation.
+    bool is_bookmark = false;
   };
+
+  static bool is_undecided(const Status& status) { return absl::IsUnavailable(status) || absl::IsAborted(status); }
 
   Task<> generate_requests();
   Request draw_request(const VolumeModel& volume);
@@ -54,6 +58,8 @@ class Workload {
   Task<> close_volume(VolumeModel& volume);
   // Runs `operation` once, because a damaged row may block it for good. Returns the volume's state after it.
   Task<VolumeInfo> attempt_operation(std::string verb, const VolumeModel& volume, VolumeOperation operation);
+  // Returns the volume's state after every earlier change.
+  Task<VolumeInfo> inspect_volume(const VolumeModel& volume);
   Task<> overwrite_block(Node& node, VolumeModel& volume, uint64_t block_offset);
   std::vector<VolumeModel*> list_clones(const VolumeModel& source) const;
   std::string draw_unused_name();
@@ -61,10 +67,19 @@ class Workload {
   Task<Status> repeat_until_decided(std::string description, VolumeOperation operation, ErrorCode repetition_code);
 
   // snapshot_workload.cc.
-  // Creates or deletes a snapshot, or changes a reserve.
+  // Creates, deletes or rolls back to a snapshot, makes it a bookmark, or changes a reserve.
   Task<> run_snapshot_operation();
   Task<> create_snapshots();
   Task<> delete_snapshot(const VolumeModel& snapshot);
+  Task<> make_bookmark(SnapshotState& snapshot);
+  // Rolls back the snapshot's volume, and some other volumes of its group.
+  Task<> roll_back_group(const VolumeModel& snapshot);
+  // Calls the controller until the rollback has finished, is refused or cannot continue.
+  Task<RollbackOutcome> repeat_rollback(const std::vector<VolumeModel*>& snapshots);
+  void check_rollback_error(const Node& node, const std::vector<VolumeModel*>& snapshots, const Status& status,
+                            TimePoint start_time, bool is_started);
+  // An earlier snapshot or bookmark of the same volume, or null.
+  VolumeModel* draw_change_base(const VolumeModel& snapshot);
   Task<> set_snapshot_reserve();
   void forget_snapshots(const VolumeModel& volume);
   // Whether the snapshot may answer with `status`, whatever the present faults are.
@@ -89,6 +104,7 @@ class Workload {
   const uint64_t abandoned_write_percent_;
   const bool has_clones_;
   const bool has_snapshots_;
+  const uint64_t snapshot_operation_count_;  // The maximum number that follow each other without a pause.
   uint64_t successful_request_count_ = 0;
   uint32_t suspension_count_ = 0;
   bool is_volume_operation_running_ = false;

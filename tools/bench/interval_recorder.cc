@@ -145,9 +145,11 @@ void IntervalRecorder::take_sample() {
   sample.duration = snapshot.time - previous_.time;
   sample.requests = requests;
   sample.steal_seconds = snapshot.steal_seconds - previous_.steal_seconds;
-  const uint64_t resident_bytes =
-      get_resident_bytes(set_.get_cluster().get_node_status(set_.get_controller()).process_id);
-  sample.memory_bytes = resident_bytes - std::min(resident_bytes, sample.cached_bytes);
+  const int process_id = set_.get_cluster().get_node_status(set_.get_controller()).process_id;
+  const uint64_t resident_bytes = get_resident_bytes(process_id);
+  // The NVMe emulator maps the drives' stores into the controller. This also omits the block device driver's buffers.
+  const uint64_t excluded_bytes = sample.cached_bytes + get_resident_shared_bytes(process_id);
+  sample.memory_bytes = resident_bytes - std::min(resident_bytes, excluded_bytes);
   CpuUsage cpu_usage;
   cpu_usage.add_interval(previous_.cpu, snapshot.cpu);
   for (const auto& [name, count] : cpu_usage.get_core_counts())

@@ -4,12 +4,13 @@
 
 #include <algorithm>
 #include <fstream>
-#include <set>
 
+#include "tools/campaign/client_mode.h"
 #include "tools/campaign/fault_injector.h"
 #include "tools/campaign/hung_drive.h"
 #include "tools/campaign/long_rebuild.h"
 #include "tools/campaign/recovery.h"
+#include "tools/campaign/scratch_volumes.h"
 #include "tools/checker/history_checker.h"
 
 namespace ecvol::campaign {
@@ -17,7 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kScratchVolumeSize = 8 * kMiB;
 constexpr uint64_t kVolumeCapacityPercent = 75;
 
 bool is_long_rebuild(const CampaignOptions& options) {
@@ -62,31 +62,6 @@ ClusterOptions get_cluster_options(const CampaignOptions& options) {
   return cluster;
 }
 
-// The volumes take these modes in turn, because the controller orders the connections of each by other rules.
-struct ClientMode {
-  std::string get_export_name(const std::string& name) const { return label.empty() ? name : name + "+" + label; }
-
-  bool is_single_writer;
-  std::string label;  // Of a manual attachment.
-};
-
-ClientMode get_client_mode(const CampaignOptions& options, uint64_t volume_index) {
-  return {.is_single_writer = volume_index % 3 != 1,
-          .label = volume_index % 3 == 0 && !options.has_agent ? "recorder" : ""};
-}
-
-// Succeeds if the volume exists already.
-Status create_volume(const AdminClient& client, const std::string& name, uint64_t size, const ClientMode& mode) {
-  Status status = client
-                      .send_request("volume/create",
-                                    {{"name", name}, {"size_bytes", size}, {"single_writer", mode.is_single_writer}})
-                      .status();
-  if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
-  if (mode.label.empty()) return {};
-  return client.send_request("volume/attach", {{"name", name}, {"label", mode.label}, {"address", "127.0.0.1"}})
-      .status();
-}
-
 // Returns their export names.
 Result<std::vector<std::string>> create_volumes(const Testbed& testbed, const CampaignOptions& options) {
   const uint32_t volume_count = options.volume_count;
@@ -103,74 +78,15 @@ Result<std::vector<std::string>> create_volumes(const Testbed& testbed, const Ca
   return names;
 }
 
-// Repeats `operation` on the active controller until it succeeds. Returns false if a stop was requested first.
-bool retry_operation(const Testbed& testbed, std::stop_token stop_token,
-                     const std::function<bool(const AdminClient&)>& operation) {
-  while (history::sleep_unless_stopped(200ms, stop_token)) {
-    const Result<ActiveController> controller = testbed.find_active_controller();
-    if (controller.ok() && operation(controller->client)) return true;
-  }
-  return false;
-}
-
-// Creates, uses and deletes small volumes, so that extents are freed and reused during the faults. A new volume must
-// read as zeros, and never as the data of a deleted one.
-void churn_volumes(std::stop_token stop_token, const Testbed& testbed, const CampaignOptions& campaign_options,
-                   history::ClientOptions options, std::set<std::string>& deleted_names) {
-  options.connection_count = 1;
-  options.workload.requests_per_second = std::max(options.workload.requests_per_second / 2, 1U);
-  for (uint64_t index = 0;; ++index) {
-    const std::string name = fmt::format("scratch{}", index);
-    const ClientMode mode = get_client_mode(campaign_options, index);
-    const auto ensure_volume = [&](const AdminClient& client) {
-      return create_volume(client, name, kScratchVolumeSize, mode).ok();
-    };
-    const auto delete_volume = [&](const AdminClient& client) {
-      const Status status = client.delete_volume(name);
-      // A manual attachment remains, and so does that of a worker that was killed before this process closed the
-      // volume.
-      if (absl::IsFailedPrecondition(status)) client.send_request("volume/evict", {{"name", name}}).IgnoreError();
-      return status.ok() || absl::IsNotFound(status);
-    };
-    if (!retry_operation(testbed, stop_token, ensure_volume)) return;
-    history::VolumeClient client(testbed.get_writer(), options, mode.get_export_name(name));
-    if (client.open_volume(history::InitialContent::kAssumeZeros, stop_token).ok()) {
-      std::jthread workload([&](std::stop_token workload_stop_token) { client.run_workload(workload_stop_token); });
-      history::sleep_unless_stopped(2s, stop_token);
-      workload = {};
-      client.read_back_volume(stop_token);
-    } else if (!stop_token.stop_requested()) {
-      testbed.get_writer().append_event(history::ReadBackEvent{
-          testbed.get_writer().append_volume({.size = kScratchVolumeSize, .name = name}), kScratchVolumeSize});
-    }
-    if (!retry_operation(testbed, stop_token, delete_volume)) return;
-    deleted_names.insert(name);
-  }
-}
-
-Status check_deleted_volumes(const Testbed& testbed, const std::set<std::string>& deleted_names) {
-  const Result<ActiveController> controller = testbed.wait_for_active_controller(30s);
-  if (!controller.ok()) return controller.status();
-  const Result<std::vector<VolumeInfo>> volumes = controller->client.list_volumes();
-  if (!volumes.ok()) return volumes.status();
-  for (const VolumeInfo& volume : *volumes) {
-    if (deleted_names.contains(volume.name))
-      return make_error(ErrorCode::kDataLoss, "volume {} exists, although its deletion was confirmed", volume.name);
-  }
-  return Status{};
-}
-
 Status run_random_faults(Testbed& testbed, history::Recorder& recorder, HostAgent* agent,
                          const history::ClientOptions& client_options, const CampaignOptions& options) {
-  std::set<std::string> deleted_names;
-  std::jthread churn(churn_volumes, std::cref(testbed), std::cref(options), client_options, std::ref(deleted_names));
+  ScratchVolumes scratch_volumes(testbed, options, client_options);
   FaultInjector injector(testbed, recorder, agent, options);
   while (count_faults(testbed.get_fault_counts()) < options.fault_count) {
     ECVOL_RETURN_IF_ERROR(injector.run_episode());
     ECVOL_RETURN_IF_ERROR(testbed.get_writer().flush_file());
   }
-  churn = {};
-  return check_deleted_volumes(testbed, deleted_names);
+  return scratch_volumes.stop_and_check();
 }
 
 Status verify_set(Testbed& testbed, history::Recorder& recorder, uint64_t seed) {

@@ -178,6 +178,7 @@ Status Testbed::adopt_healthy_status(const SetStatus& status) {
     }
     members_[member.index] = {.disk_indexes = {static_cast<size_t>(disk - disks.begin())}};
   }
+  if (const std::scoped_lock lock(excess_loss_mutex_); excess_loss_source_.stop_requested()) excess_loss_source_ = {};
   record_conditions(false);
   return Status{};
 }
@@ -242,6 +243,11 @@ bool Testbed::has_excess_loss() const {
          std::ranges::any_of(members_, has_faulty_disk);
 }
 
+std::stop_token Testbed::get_excess_loss_token() const {
+  const std::scoped_lock lock(excess_loss_mutex_);
+  return excess_loss_source_.get_token();
+}
+
 // Since when the same p + 1 members have been unreachable. A controller needs time to detect each of them.
 std::optional<history::Timestamp> Testbed::get_excess_unreachable_time() const {
   std::vector<history::Timestamp> times;
@@ -263,6 +269,7 @@ void Testbed::record_conditions(bool is_before_change) {
       writer_.append_event(history::ConditionEvent{condition, is_present});
   };
   record_excuse(Condition::kExcessLoss, has_excess_loss_, has_excess_loss());
+  if (has_excess_loss_) excess_loss_source_.request_stop();
   record_excuse(Condition::kControllerDown, is_controller_down_, !has_working_controller());
 
   for (Member& member : members_) {

@@ -5,7 +5,9 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <optional>
+#include <stop_token>
 
 #include "engine/format/superblock.h"
 #include "tools/checker/history_writer.h"
@@ -61,6 +63,9 @@ class Testbed {
   Result<ActiveController> find_active_controller() const { return ecvol::find_active_controller(cluster_); }
   Result<ActiveController> wait_for_active_controller(Duration timeout) const;
   bool has_working_controller() const;
+  // Thread-safe. Its stop is requested once more than p members are faulty, or if they were since the last healthy
+  // status.
+  std::stop_token get_excess_loss_token() const;
 
   size_t count_suspects() const;
   // Marks the members that `status` does not show in sync.
@@ -105,6 +110,8 @@ class Testbed {
   std::map<std::string, history::Timestamp> pause_times_;  // By node name.
   // The conditions as the history has them.
   bool has_excess_loss_ = false;
+  mutable std::mutex excess_loss_mutex_;
+  std::stop_source excess_loss_source_;  // Replaced only under `excess_loss_mutex_`.
   bool is_controller_down_ = false;
   std::optional<history::Timestamp> excess_unreachable_time_;
   // When a controller resumed that had been paused before it could detect the unreachable members.

@@ -27,6 +27,12 @@ struct EventFormatter {
   std::string operator()(const VolumeEvent& event) const {
     return fmt::format("volume {} {} {}", event.volume_index, event.size, absl::CEscape(event.name));
   }
+  std::string operator()(const SnapshotStartEvent& event) const {
+    return fmt::format("snapshot_start {}", event.volume_index);
+  }
+  std::string operator()(const CopyEvent& event) const {
+    return fmt::format("copy {} {}", event.volume_index, event.source_index);
+  }
   std::string operator()(const LoadEvent& event) const {
     return fmt::format("load {} {:d}", event.volume_index, event.is_running);
   }
@@ -138,6 +144,8 @@ std::optional<EventBody> parse_body(FieldReader& fields) {
   if (name == "volume") {
     return VolumeEvent{fields.read_integer<uint32_t>(), fields.read_integer<uint64_t>(), fields.read_remainder()};
   }
+  if (name == "snapshot_start") return SnapshotStartEvent{fields.read_integer<uint32_t>()};
+  if (name == "copy") return CopyEvent{fields.read_integer<uint32_t>(), fields.read_integer<uint32_t>()};
   if (name == "load") return LoadEvent{fields.read_integer<uint32_t>(), fields.read_flag()};
   if (name == "connect") return ConnectEvent{fields.read_integer<uint32_t>(), fields.read_integer<uint64_t>()};
   if (name == "paused") return PauseEvent{fields.read_integer<uint32_t>(), fields.read_flag()};

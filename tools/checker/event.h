@@ -58,6 +58,18 @@ struct VolumeEvent {
   std::string name;
 };
 
+// Recorded before a snapshot of the volume is requested. The volume's next CopyEvent is its result.
+struct SnapshotStartEvent {
+  uint32_t volume_index = 0;
+};
+
+// Recorded after a snapshot, a clone or a rollback is confirmed. The volume, which has no outstanding request, now has
+// the content that the source had at one instant: since the source's SnapshotStartEvent, or else the present one.
+struct CopyEvent {
+  uint32_t volume_index = 0;
+  uint32_t source_index = 0;
+};
+
 // While the load runs, the volume's clients send writes continuously.
 struct LoadEvent {
   uint32_t volume_index = 0;
@@ -131,8 +143,9 @@ struct NoteEvent {
   std::string text;
 };
 
-using EventBody = std::variant<VolumeEvent, LoadEvent, ConnectEvent, RequestEvent, ReplyEvent, ReadBackEvent,
-                               ConditionEvent, PauseEvent, DiskResetEvent, StatusEvent, NoteEvent>;
+using EventBody =
+    std::variant<VolumeEvent, SnapshotStartEvent, CopyEvent, LoadEvent, ConnectEvent, RequestEvent, ReplyEvent,
+                 ReadBackEvent, ConditionEvent, PauseEvent, DiskResetEvent, StatusEvent, NoteEvent>;
 
 struct HistoryEvent {
   Timestamp time{};

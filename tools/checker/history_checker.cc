@@ -57,10 +57,33 @@ class HistoryChecker {
     return Status{};
   }
 
-  Status add_event(const ConnectEvent& event) {
-    if (event.volume_index >= volumes_.size()) {
-      return make_error(ErrorCode::kInvalidArgument, "volume_index={} is not declared", event.volume_index);
+  Status check_volume_index(uint32_t volume_index) const {
+    if (volume_index < volumes_.size()) return Status{};
+    return make_error(ErrorCode::kInvalidArgument, "volume_index={} is not declared", volume_index);
+  }
+
+  Status add_event(const SnapshotStartEvent& event) {
+    ECVOL_RETURN_IF_ERROR(check_volume_index(event.volume_index));
+    volumes_[event.volume_index].start_snapshot(time_);
+    return Status{};
+  }
+
+  Status add_event(const CopyEvent& event) {
+    ECVOL_RETURN_IF_ERROR(check_volume_index(std::max(event.volume_index, event.source_index)));
+    VolumeChecker& volume = volumes_[event.volume_index];
+    VolumeChecker& source = volumes_[event.source_index];
+    if (&volume == &source || volume.get_size() != source.get_size() || volume.has_outstanding_requests()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "volume_index={} is the source, has another size than source_index={}, or has requests",
+                        event.volume_index, event.source_index);
     }
+    volume.copy_content(time_, source);
+    ++report_.statistics["snapshots_clones_and_rollbacks"];
+    return Status{};
+  }
+
+  Status add_event(const ConnectEvent& event) {
+    ECVOL_RETURN_IF_ERROR(check_volume_index(event.volume_index));
     volumes_[event.volume_index].add_connection(event.connection_id);
     return Status{};
   }

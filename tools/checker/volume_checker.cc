@@ -48,6 +48,32 @@ void VolumeChecker::add_reply(Timestamp time, const RequestEvent& request, const
   }
 }
 
+void VolumeChecker::copy_content(Timestamp time, VolumeChecker& source) {
+  const Timestamp start_time = std::min(time, std::exchange(source.snapshot_start_time_, Timestamp::max()));
+  absl::flat_hash_map<const Write*, WritePointer> copies;
+  const auto copy_write = [&](const WritePointer& original) {
+    WritePointer& write = copies[original.get()];
+    if (write) return write;
+    write = std::make_shared<Write>(*original);
+    const bool precedes_copy = write->has_taken_effect() && write->deadline < start_time;
+    write->outcome = precedes_copy ? Outcome::kSuccess : Outcome::kError;
+    write->was_read = precedes_copy;
+    write->deadline = std::min(write->deadline, time);
+    write->first_later_connection_id = UINT64_MAX;
+    return write;
+  };
+  initial_content_ = copy_write(source.initial_content_);
+  blocks_ = source.blocks_;
+  for (auto& [block_index, writes] : blocks_) std::ranges::transform(writes, writes.begin(), copy_write);
+  for (const auto& [original, write] : copies) {
+    for (std::weak_ptr<Write>& successor : write->successors) {
+      const auto copy = copies.find(successor.lock().get());
+      successor = copy != copies.end() ? copy->second : nullptr;
+    }
+  }
+  recently_abandoned_writes_.clear();
+}
+
 std::string VolumeChecker::describe_write(const Write& write) {
   if (write.id == 0) return "the initial zeros";
   const std::string_view state = !write.outcome ? "in flight" : write.has_failed() ? "failed" : "acknowledged";
@@ -122,7 +148,8 @@ void VolumeChecker::complete_write(Timestamp time, const RequestEvent& request, 
   } else {
     write->deadline = std::min(write->deadline, time);
   }
-  const Timestamp horizon = outstanding_reads_.empty() ? time : outstanding_reads_.begin()->second;
+  const Timestamp horizon =
+      std::min(snapshot_start_time_, outstanding_reads_.empty() ? time : outstanding_reads_.begin()->second);
   for (uint64_t index = write->first_sector / kSectorsPerBlock; index * kSectorsPerBlock < write->end_sector; ++index) {
     if (outcome == Outcome::kSuccess) order_abandoned_writes(index, request.connection_id, write);
     remove_superseded_writes(index, horizon);

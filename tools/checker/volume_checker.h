@@ -34,7 +34,12 @@ class VolumeChecker {
   void add_request(Timestamp time, const RequestEvent& request);
   // `last_fault_time` only selects between the names "lost write" and "stale read".
   void add_reply(Timestamp time, const RequestEvent& request, const ReplyEvent& reply, Timestamp last_fault_time);
+  // Keeps the writes that a snapshot from `time` on may have, until this volume is the source of copy_content().
+  void start_snapshot(Timestamp time) { snapshot_start_time_ = time; }
+  // A write of `source` that was concurrent with the copy counts here as one that has failed by `time`.
+  void copy_content(Timestamp time, VolumeChecker& source);
   uint64_t get_size() const { return volume_.size; }
+  bool has_outstanding_requests() const { return !outstanding_writes_.empty() || !outstanding_reads_.empty(); }
 
  private:
   struct Write {
@@ -101,6 +106,7 @@ class VolumeChecker {
   std::vector<WritePointer> recently_abandoned_writes_;  // Since the last new connection.
   absl::flat_hash_set<int64_t> abandoned_write_ids_;     // Only selects the name "late write".
   std::map<int64_t, Timestamp> outstanding_reads_;       // Submission times; the first is the oldest.
+  Timestamp snapshot_start_time_ = Timestamp::max();
 };
 
 }  // namespace ecvol::history

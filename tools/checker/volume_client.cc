@@ -41,19 +41,20 @@ VolumeClient::VolumeClient(HistoryWriter& writer, ClientOptions options, std::st
   for (uint32_t index = 0; index < options_.addresses.size(); ++index) connections_.push_back({.address_index = index});
 }
 
-void VolumeClient::create_connections() {
+Status VolumeClient::create_connections(std::stop_token stop_token) {
+  ConnectionWait connection_wait(size_, options_.timeout, std::move(stop_token));
+  run_source(connection_wait);
+  if (size_ == 0) return make_error(ErrorCode::kUnavailable, "cannot open volume {}: {}", name_, last_error_);
   if (!supports_multiple_connections_) options_.queue_depth *= std::exchange(options_.connection_count, 1);
   connections_.clear();
   for (uint32_t index = 0; index < options_.addresses.size() * options_.connection_count; ++index) {
     connections_.push_back({.address_index = index / options_.connection_count});
   }
+  return Status{};
 }
 
 Status VolumeClient::open_volume(InitialContent initial_content, std::stop_token stop_token) {
-  ConnectionWait connection_wait(size_, options_.timeout, std::move(stop_token));
-  run_source(connection_wait);
-  if (size_ == 0) return make_error(ErrorCode::kUnavailable, "cannot open volume {}: {}", name_, last_error_);
-  create_connections();
+  ECVOL_RETURN_IF_ERROR(create_connections(std::move(stop_token)));
   if (initial_content != InitialContent::kAssumeZeros) {
     const bool is_overwriting = initial_content == InitialContent::kOverwrite;
     SequentialPass pass(is_overwriting ? RequestType::kWriteZeroes : RequestType::kRead, size_, options_.timeout);
@@ -62,8 +63,20 @@ Status VolumeClient::open_volume(InitialContent initial_content, std::stop_token
       return make_error(ErrorCode::kFailedPrecondition, "volume {} holds data; --overwrite destroys it", name_);
     }
   }
-  volume_index_ = writer_.append_volume({.size = size_, .name = name_});
+  volume_index_ = label_index_ = writer_.append_volume({.size = size_, .name = name_});
   return Status{};
+}
+
+Status VolumeClient::open_copy(RecordedCopy copy, std::stop_token stop_token) {
+  volume_index_ = copy.volume_index;
+  label_index_ = copy.label_index;
+  return create_connections(std::move(stop_token));
+}
+
+RecordedCopy VolumeClient::record_copy(std::string name) const {
+  const uint32_t index = writer_.append_volume({.size = size_, .name = std::move(name)});
+  writer_.append_event(CopyEvent{index, get_volume_index()});
+  return {index, label_index_};
 }
 
 Status VolumeClient::fill_volume() {
@@ -273,7 +286,7 @@ void VolumeClient::record_replies(Connection& connection, RequestSource& source)
 }
 
 SectorAddress VolumeClient::get_sector_address(uint64_t offset) const {
-  return {writer_.get_recording_id(), volume_index_.value_or(0), offset / kHistorySectorSize};
+  return {writer_.get_recording_id(), label_index_, offset / kHistorySectorSize};
 }
 
 }  // namespace ecvol::history

@@ -33,13 +33,24 @@ enum class InitialContent : uint8_t {
   kOverwrite,
 };
 
-// The methods block, and only request_large_write() may be called concurrently with another.
+// A snapshot or a clone that the history has declared.
+struct RecordedCopy {
+  uint32_t volume_index = 0;
+  uint32_t label_index = 0;  // The volume index in its sectors, which all copies of one volume share.
+};
+
+// The methods block. Only request_large_write() and the const ones may be called concurrently with another.
 class VolumeClient {
  public:
   VolumeClient(HistoryWriter& writer, ClientOptions options, std::string name);
 
   // Must succeed before the other methods are called.
   Status open_volume(InitialContent initial_content, std::stop_token stop_token = {});
+  // Replaces open_volume() for the export of `copy`.
+  Status open_copy(RecordedCopy copy, std::stop_token stop_token);
+  uint32_t get_volume_index() const { return volume_index_.value(); }
+  // Follows the confirmed creation of a snapshot or a clone of this volume.
+  RecordedCopy record_copy(std::string name) const;
   Status fill_volume();
   void run_workload(std::stop_token stop_token);
   // An incomplete read-back is recorded as a violation, unless it was stopped.
@@ -59,7 +70,7 @@ class VolumeClient {
     std::optional<PlannedRequest> first_request;  // For the next session.
   };
 
-  void create_connections();
+  Status create_connections(std::stop_token stop_token);
   Status run_pass(SequentialPass& pass);
   void run_source(RequestSource& source);
   void maintain_connection(Connection& connection, TimePoint now);
@@ -79,6 +90,7 @@ class VolumeClient {
   Random random_;
   std::vector<Connection> connections_;
   std::optional<uint32_t> volume_index_;  // Requests are recorded once it is set.
+  uint32_t label_index_ = 0;
   uint64_t size_ = 0;
   bool supports_multiple_connections_ = false;  // Known once `size_` is.
   uint64_t last_connection_id_ = 0;

@@ -27,4 +27,8 @@ uint64_t get_resident_bytes(int process_id) {
   return read_memory_field(fmt::format("/proc/{}/status", process_id), "VmRSS");
 }
 
+uint64_t get_resident_shared_bytes(int process_id) {
+  return read_memory_field(fmt::format("/proc/{}/status", process_id), "RssShmem");
+}
+
 }  // namespace ecvol

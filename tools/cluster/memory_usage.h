@@ -11,5 +11,7 @@ namespace ecvol {
 uint64_t read_memory_field(const std::filesystem::path& path, std::string_view name);
 uint64_t get_peak_resident_bytes(int process_id);
 uint64_t get_resident_bytes(int process_id);
+// The part of those that is in shared mappings.
+uint64_t get_resident_shared_bytes(int process_id);
 
 }  // namespace ecvol

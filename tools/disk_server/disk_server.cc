@@ -78,6 +78,7 @@ Result<std::optional<uint64_t>> DiskServer::acquire_access(const DiskConnectOpti
 }
 
 Task<Result<std::shared_ptr<NbdExport>>> DiskServer::open_export(NbdOpenRequest request) {
+  if (request.name.starts_with(kDecoderNamePrefix)) co_return co_await service_->open_decoder(std::move(request));
   // The default export serves ordinary NBD clients, which may write until the disk is first reserved.
   const Result<DiskConnectOptions> connection =
       request.name.empty() ? DiskConnectOptions{.access = device_->reservation->get_key() == 0 ? DiskAccess::kJoin

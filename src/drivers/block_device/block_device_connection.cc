@@ -234,15 +234,9 @@ void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind 
     zeroing_start_time_ = executor_.get_time();
   } else if (request.operation == DiskOperation::kWriteZeroes) {
     std::memset(queue_->get_buffer(slot), 0, length);
-  } else if (request.lends_blocks) {
-    job.cursor.advance(length, [&](MutableBytes block, uint64_t) {
-      ECVOL_CHECK(block.size() == kBlockSize, block.size());
-      slot.lent_blocks.push_back({block.data(), kBlockSize});
-    });
-  } else if (request.buffer_owner != nullptr) {
-    slot.lent_buffer_owner = *request.buffer_owner;
+  } else if (request.retain_buffers != nullptr) {
     job.cursor.advance(length,
-                       [&](MutableBytes part, uint64_t) { slot.lent_blocks.push_back({part.data(), part.size()}); });
+                       [&](MutableBytes part, uint64_t) { slot.lent_buffers.push_back({part.data(), part.size()}); });
   } else if (request.operation == DiskOperation::kWrite) {
     job.cursor.advance(length, [&](Bytes part, uint64_t start) {
       std::memcpy(queue_->get_buffer(slot) + start, part.data(), part.size());
@@ -298,7 +292,7 @@ void BlockDeviceConnection::finish_command(CommandSlot& slot, int error_number) 
   if (job.first_slot != nullptr) {
     stream_finished_commands(job);
   } else {
-    if (operation == DiskOperation::kRead && error_number == 0 && slot.lent_blocks.empty()) {
+    if (operation == DiskOperation::kRead && error_number == 0 && slot.lent_buffers.empty()) {
       command.cursor.advance(slot.command.length, [&](MutableBytes part, uint64_t start) {
         std::memcpy(part.data(), queue_->get_buffer(slot) + start, part.size());
       });
@@ -342,7 +336,7 @@ bool BlockDeviceConnection::try_start_probe(CommandSlot& slot, ByteRange failed_
   const std::array<uint64_t, 3> block_indexes{0, block_count - 1, block_count / 2};
   if (command.probe_count == block_indexes.size() || !queue_->try_add_command()) return false;
   command.failed_read = failed_read;
-  slot.lent_blocks.clear();
+  slot.lent_buffers.clear();
   slot.command.offset = block_indexes[command.probe_count++] * kBlockSize;
   slot.command.length = kBlockSize;
   queue_->start_command(slot);
@@ -381,6 +375,10 @@ void BlockDeviceConnection::handle_helper_exit() {
 
 void BlockDeviceConnection::fail_connection(Status status) {
   failure_ = std::move(status);
+  for (const Job& job : jobs_) {
+    if (job.slot_count != 0 && job.request->retain_buffers != nullptr)
+      queue_->add_buffer_owner((*job.request->retain_buffers)(job.request->buffers));
+  }
   queue_.reset();
   for (const Job& job : std::exchange(jobs_, {})) post_completion(*job.request, failure_);
   for (std::deque<Job*>* const jobs : {&waiting_transfers_, &waiting_flushes_, &waiting_zeroings_}) jobs->clear();

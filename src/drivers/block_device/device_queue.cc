@@ -70,11 +70,6 @@ void DeviceQueue::close() {
   if (command_count_ != 0) {
     is_draining_ = true;
     drive_->add_draining_connection();
-    for (const CommandSlot& slot : slots_) {
-      if (slot.lent_buffer_owner) continue;
-      for (const iovec& block : slot.lent_blocks)
-        retained_blocks_.push_back(Block::share_data(static_cast<uint8_t*>(block.iov_base)));
-    }
 #if __has_feature(address_sanitizer)
     __lsan_ignore_object(this);  // The queue is never deleted if the event loop ends first.
 #endif
@@ -140,8 +135,7 @@ void DeviceQueue::release_buffer(CommandSlot& slot) {
 
 void DeviceQueue::release_slot(CommandSlot& slot) {
   release_buffer(slot);
-  slot.lent_blocks.erase(slot.lent_blocks.begin(), slot.lent_blocks.end());
-  slot.lent_buffer_owner.reset();
+  slot.lent_buffers.erase(slot.lent_buffers.begin(), slot.lent_buffers.end());
   SlotPool& pool = pools_[static_cast<size_t>(slot.kind_)];
   --pool.used_count;
   pool.free_slots.push_back(&slot);
@@ -160,10 +154,10 @@ void DeviceQueue::start_command(CommandSlot& slot) {
     entry->rw_flags = RWF_NOWAIT | (command.force_unit_access ? RWF_DSYNC : 0);
     return entry;
   };
-  if (slot.lent_blocks.size() == 1) {
-    prepare_transfer(IORING_OP_READ, IORING_OP_WRITE, slot.lent_blocks.front().iov_base, command.length);
-  } else if (!slot.lent_blocks.empty()) {
-    prepare_transfer(IORING_OP_READV, IORING_OP_WRITEV, slot.lent_blocks.data(), slot.lent_blocks.size());
+  if (slot.lent_buffers.size() == 1) {
+    prepare_transfer(IORING_OP_READ, IORING_OP_WRITE, slot.lent_buffers.front().iov_base, command.length);
+  } else if (!slot.lent_buffers.empty()) {
+    prepare_transfer(IORING_OP_READV, IORING_OP_WRITEV, slot.lent_buffers.data(), slot.lent_buffers.size());
   } else if (const std::optional<uint16_t> buffer_index = buffer_pool_->get_ring_index(get_buffer(slot))) {
     prepare_transfer(IORING_OP_READ_FIXED, IORING_OP_WRITE_FIXED, slot.buffer_, command.length)->buf_index =
         *buffer_index;
@@ -193,10 +187,10 @@ void DeviceQueue::send_to_helper(CommandSlot& slot) {
   if (kSlotGroups[static_cast<size_t>(slot.kind_)].size_class) get_buffer(slot);
   if (slot.command.operation == DiskOperation::kWrite) {
     uint8_t* destination = slot.buffer_;
-    for (const iovec& part : slot.lent_blocks)
+    for (const iovec& part : slot.lent_buffers)
       destination = std::copy_n(static_cast<const uint8_t*>(part.iov_base), part.iov_len, destination);
   }
-  slot.lent_blocks.clear();
+  slot.lent_buffers.clear();
   ++helper_command_count_;
   unsent_slots_.push_back(&slot);
   if (unsent_slots_.size() == 1) send_commands();

@@ -15,7 +15,7 @@
 namespace ecvol {
 
 // The kernel cannot abort a command that a drive has accepted, and may access its buffer at any later time. The queue
-// therefore outlives its connection, and keeps its buffers and the lent blocks from their pools, until the kernel has
+// therefore outlives its connection, and keeps its own and the lent buffers from their pools, until the kernel has
 // returned every command.
 //
 // Reads and writes go to the event loop's io_uring with RWF_NOWAIT, so that no thread of this process waits for the
@@ -29,11 +29,9 @@ class DeviceQueue final : private DescriptorWatcher {
   class CommandSlot final : public RingOperation {
    public:
     HelperCommand command;
-    // If there are any, the command transfers these blocks instead of the slot's buffer. The helper cannot access them,
-    // so send_to_helper() removes them, after copying those of a write.
-    absl::InlinedVector<iovec, 1> lent_blocks;
-    // If set, it keeps `lent_blocks` alive, each of which may be any number of blocks. Otherwise each is a Block.
-    std::shared_ptr<const void> lent_buffer_owner;
+    // If there are any, the command transfers these instead of the slot's buffer. The helper cannot access them, so
+    // send_to_helper() removes them, after copying those of a write.
+    absl::InlinedVector<iovec, 1> lent_buffers;
 
    private:
     friend class DeviceQueue;
@@ -79,6 +77,8 @@ class DeviceQueue final : private DescriptorWatcher {
   std::shared_ptr<void> try_lease_buffer(CommandSlot& slot);
   // The slot's command must have finished.
   void release_slot(CommandSlot& slot);
+  // Keeps `owner` until the queue is closed and the kernel has returned every command.
+  void add_buffer_owner(std::shared_ptr<const void> owner) { buffer_owners_.push_back(std::move(owner)); }
 
  private:
   struct SlotPool {
@@ -109,7 +109,7 @@ class DeviceQueue final : private DescriptorWatcher {
   const std::shared_ptr<BufferPool> buffer_pool_;
   Listener* listener_ = nullptr;  // Null once the queue is closed.
   std::vector<CommandSlot> slots_;
-  std::vector<Block> retained_blocks_;     // The lent blocks of the commands that close() has abandoned.
+  std::vector<std::shared_ptr<const void>> buffer_owners_;
   std::array<SlotPool, 4> pools_;          // By SlotKind.
   std::deque<CommandSlot*> unsent_slots_;  // They wait for space in the socket.
   size_t command_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -42,6 +43,28 @@ Result<DiskConnectOptions> parse_export_name(const std::string& name) {
   return make_error(ErrorCode::kNotFound,
                     "invalid export name '{}': expected read-only/CLASS, reserve/CLASS/KEY or join/CLASS/KEY",
                     absl::CHexEscape(name));
+}
+
+std::string format_decoder_name(const DecodedMember& member) {
+  return fmt::format("{}{}/{}/{}/{}/{}", kDecoderNamePrefix, member.member, member.parity_count,
+                     member.strip_block_count, member.stripe_area_offset,
+                     absl::StrJoin(member.source_addresses, ",", absl::PairFormatter("=")));
+}
+
+Result<DecodedMember> parse_decoder_name(const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(name, absl::MaxSplits('/', 5));
+  DecodedMember member;
+  bool is_valid = parts.size() == 6 && absl::SimpleAtoi(parts[1], &member.member) &&
+                  absl::SimpleAtoi(parts[2], &member.parity_count) &&
+                  absl::SimpleAtoi(parts[3], &member.strip_block_count) &&
+                  absl::SimpleAtoi(parts[4], &member.stripe_area_offset);
+  for (const absl::string_view source : absl::StrSplit(parts.back(), ',')) {
+    const std::pair<std::string, std::string> entry = absl::StrSplit(source, absl::MaxSplits('=', 1));
+    uint32_t index = 0;
+    is_valid &= absl::SimpleAtoi(entry.first, &index) && member.source_addresses.emplace(index, entry.second).second;
+  }
+  if (is_valid) return member;
+  return make_error(ErrorCode::kNotFound, "invalid export name '{}' of a decoded member", absl::CHexEscape(name));
 }
 
 }  // namespace ecvol

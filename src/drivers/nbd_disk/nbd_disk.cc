@@ -78,7 +78,22 @@ Status convert_handshake_error(const Status& error, const DiskConnectOptions& op
                                  : error;
 }
 
+std::string query_host(int socket, decltype(getsockname)* query) {
+  const std::string address = format_address(query_address(socket, query));
+  return address.substr(0, address.rfind(':'));
+}
+
 }  // namespace
+
+Result<HostPort> parse_nbd_disk_address(std::string address) {
+  constexpr std::string_view kNbdScheme = "nbd://";
+  if (!address.starts_with(kNbdScheme)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid disk '{}': expected nbd://HOST:PORT or the absolute path of a block device", address);
+  }
+  if (address.ends_with('/')) address.pop_back();
+  return parse_host_port(std::string_view(address).substr(std::min(kNbdScheme.size(), address.size())));
+}
 
 Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address, DiskConnectOptions options,
                                                                std::shared_ptr<const nbd::TlsCredentials> credentials) {
@@ -93,6 +108,22 @@ Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_disk(HostPort address,
   // Other NBD servers may accept any export name, and would then not enforce the reservation.
   co_return make_error(ErrorCode::kUnavailable, "not a usable disk: {}: the NBD server does not support reservations",
                        format_host_port(address));
+}
+
+Task<Result<std::unique_ptr<DiskConnection>>> connect_nbd_decoder(
+    HostPort address, DecodedMember member, Duration timeout, std::shared_ptr<const nbd::TlsCredentials> credentials) {
+  const TimePoint deadline = get_time() + timeout;
+  Result<FileDescriptor> socket = co_await connect_to(std::move(address), deadline);
+  ECVOL_CO_RETURN_IF_ERROR(socket.status());
+  if (query_host(socket->get(), getsockname) == query_host(socket->get(), getpeername))
+    co_return absl::FailedPreconditionError("the disk server is on this machine");
+  Result<std::unique_ptr<NbdClient>> client =
+      co_await NbdClient::negotiate(*std::move(socket), {.export_name = format_decoder_name(member),
+                                                         .timeout = deadline - get_time(),
+                                                         .is_background = true,
+                                                         .tls = {.credentials = std::move(credentials)}});
+  ECVOL_CO_RETURN_IF_ERROR(client.status());
+  co_return std::make_unique<NbdDiskConnection>(*std::move(client), DriveIdentity());
 }
 
 }  // namespace ecvol

@@ -1,18 +1,6 @@
 #include "drivers/system/system_connector.h"
 
-#include "drivers/nbd_disk/nbd_disk.h"
-
 namespace ecvol {
-
-Result<HostPort> parse_nbd_disk_address(std::string address) {
-  constexpr std::string_view kNbdScheme = "nbd://";
-  if (!address.starts_with(kNbdScheme)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid disk '{}': expected nbd://HOST:PORT or the absolute path of a block device", address);
-  }
-  if (address.ends_with('/')) address.pop_back();
-  return parse_host_port(std::string_view(address).substr(std::min(kNbdScheme.size(), address.size())));
-}
 
 Status SystemDiskConnector::load_key(const std::string& psk_file) {
   Result<std::shared_ptr<const nbd::TlsCredentials>> credentials =
@@ -31,6 +19,14 @@ Task<Result<std::unique_ptr<DiskConnection>>> SystemDiskConnector::connect_disk(
   const Result<HostPort> host_port = parse_nbd_disk_address(address);
   if (!host_port.ok()) co_return host_port.status();
   co_return co_await connect_nbd_disk(*host_port, options, credentials_);
+}
+
+Task<Result<std::unique_ptr<DiskConnection>>> SystemDiskConnector::connect_decoder(std::string address,
+                                                                                   DecodedMember member,
+                                                                                   Duration timeout) {
+  const Result<HostPort> host_port = parse_nbd_disk_address(address);
+  if (!host_port.ok()) co_return host_port.status();
+  co_return co_await connect_nbd_decoder(*host_port, std::move(member), timeout, credentials_);
 }
 
 }  // namespace ecvol

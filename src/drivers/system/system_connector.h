@@ -2,22 +2,23 @@
 #pragma once
 
 #include "drivers/block_device/block_device_connector.h"
-#include "engine/disk/disk.h"
-#include "io/socket.h"
-#include "nbd/tls.h"
+#include "drivers/nbd_disk/nbd_disk.h"
 
 namespace ecvol {
 
-// For an address that is not an absolute path.
-Result<HostPort> parse_nbd_disk_address(std::string address);
-
 // An address is nbd://HOST:PORT for a disk server, or the absolute path of a local block device.
 // connect_disk() must be awaited on an EventLoop.
-class SystemDiskConnector final : public DiskConnector {
+class SystemDiskConnector final : public DiskConnector, public DecoderConnector {
  public:
   // Connections to disk servers then use TLS with the file's only key. An empty path selects plain text. Call it before
   // the first connection.
   Status load_key(const std::string& psk_file);
+  // A disk server decodes only for a client with its key.
+  void set_decoding_allowed(bool is_allowed) { is_decoding_allowed_ = is_allowed; }
+
+  bool is_decoding_enabled() const override { return is_decoding_allowed_ && credentials_ != nullptr; }
+  Task<Result<std::unique_ptr<DiskConnection>>> connect_decoder(std::string address, DecodedMember member,
+                                                                Duration timeout) override;
 
   Task<Result<std::unique_ptr<DiskConnection>>> connect_disk(std::string address, DiskConnectOptions options) override;
   std::string resolve_path(const std::string& address) override {
@@ -33,6 +34,7 @@ class SystemDiskConnector final : public DiskConnector {
  private:
   BlockDeviceConnector block_device_connector_;
   std::shared_ptr<const nbd::TlsCredentials> credentials_;
+  bool is_decoding_allowed_ = false;
 };
 
 }  // namespace ecvol

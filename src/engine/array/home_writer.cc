@@ -8,11 +8,8 @@
 namespace ecvol {
 namespace {
 
-// A round occupies the disk ahead of tenants' journal writes, so it grows only with the queue. One round is
-// in flight at a time, so the largest bounds the sustained write rate.
-constexpr size_t kMinRoundBlockCount = 32;
-constexpr size_t kRoundBlocksPerQueuedItem = 4;
-constexpr size_t kMaxRoundBlockCount = 512;
+// A lagging disk is compared with the others by their time for each byte (S3), which small rounds would overstate.
+constexpr size_t kMinComparedRoundBlockCount = 32;
 // A thread that is idle for this fraction of an interval has handled every answer in time.
 constexpr int kResponsiveIdleDivisor = 16;
 
@@ -44,6 +41,7 @@ void HomeWriter::start() {
 
 void HomeWriter::enqueue_writes(HomeWrites writes) {
   if (writes.generation != validity_.get_generation(slot_)) return forward_(std::move(writes));
+  queued_block_count_ += writes.writes.size();
   queued_.push_back({.content = std::move(writes), .start_time = get_time()});
   publish_lag();
   wake_.notify_all();
@@ -90,7 +88,9 @@ Task<> HomeWriter::write_items() {
     for (const MemberIo& io : ios) statistics.submitted_home_bytes += io.length;
     const TimePoint start_time = get_time();
     const std::vector<Status> results = co_await channels_.execute_all(slot_, session_id_, std::move(ios));
-    statistics.home_write_duration = statistics.home_write_duration.load() + (get_time() - start_time);
+    const Duration round_duration = get_time() - start_time;
+    round_sizer_.add_round(round_duration);
+    statistics.home_write_duration = statistics.home_write_duration.load() + round_duration;
     statistics.answered_home_bytes = statistics.submitted_home_bytes.load();
     if (flushed_count == 0 || !std::ranges::all_of(results, &Status::ok)) continue;
     const uint64_t sequence = checkpointer_.request_checkpoint(Urgency::kNextInterval);
@@ -135,6 +135,7 @@ Task<> HomeWriter::measure_disk_wait() {
   const auto has_items = [this] { return !queued_.empty() || !written_.empty() || !flushed_.empty(); };
   while (co_await context_.scope.wait_until(wake_, has_items)) {
     const TimePoint start_time = get_time();
+    is_any_writer_lagging_ = has_lagging_writer(start_time);
     const Duration occupied_duration = get_executor().get_occupied_duration();
     const uint64_t committed_sequence = checkpointer_.get_committed_sequence();
     if (!co_await context_.scope.sleep_for(interval)) co_return;
@@ -147,6 +148,14 @@ Task<> HomeWriter::measure_disk_wait() {
     const int interval_count = std::exchange(counted_round_bytes, round_bytes) == round_bytes ? 1 : 2;
     total = total.load() + interval_count * std::max(wait, Duration::zero());
   }
+}
+
+bool HomeWriter::has_lagging_writer(TimePoint now) const {
+  const TimePoint lagging_time = now - context_.timeouts.urgent_eviction_lag;
+  for (const uint32_t slot : sessions_.get_connected_slots()) {
+    if (sessions_.get_statistics(slot).oldest_unsettled_time.load() < lagging_time) return true;
+  }
+  return false;
 }
 
 // Whether the disk still owes a session, an answer to a request from before `time`, or the confirmation of a checkpoint
@@ -162,6 +171,7 @@ void HomeWriter::restart_items(SessionId session_id) {
   generation_.reset();
   session_id_ = session_id;
   has_reported_hold_ = false;
+  round_sizer_.reset();
   for (std::deque<Item>* items : {&written_, &flushed_}) {
     context_.counters.repeated_home_writes.add(items->size());
     queued_.insert(queued_.begin(), std::move_iterator(items->begin()), std::move_iterator(items->end()));
@@ -178,10 +188,12 @@ void HomeWriter::restart_items(SessionId session_id) {
 void HomeWriter::forward_stale_items() {
   const uint64_t generation = validity_.get_generation(slot_);
   if (std::exchange(generation_, generation) == generation) return;
+  queued_block_count_ = 0;
   for (Item& item : std::exchange(queued_, {})) {
     if (item.content.generation != generation) {
       forward_(std::move(item.content));
     } else {
+      queued_block_count_ += item.content.writes.size() - item.next_write;
       queued_.push_back(std::move(item));
     }
   }
@@ -248,9 +260,10 @@ void HomeWriter::report_held_write() {
 
 std::vector<MemberIo> HomeWriter::take_round() {
   const Layout& layout = context_.layout;
+  ECVOL_CHECK(!queued_.empty() || queued_block_count_ == 0, queued_block_count_);
   std::vector<MemberIo> ios;
-  size_t budget =
-      std::clamp<size_t>(kRoundBlocksPerQueuedItem * queued_.size(), kMinRoundBlockCount, kMaxRoundBlockCount);
+  size_t budget = std::max(round_sizer_.get_block_count(queued_block_count_),
+                           is_any_writer_lagging_ ? kMinComparedRoundBlockCount : 0);
   absl::flat_hash_set<uint64_t> rows(budget);
   while (!queued_.empty() && budget > 0) {
     Item& item = queued_.front();
@@ -264,7 +277,7 @@ std::vector<MemberIo> HomeWriter::take_round() {
     }
     for (const HomeWrites::Write& write : content.writes | std::views::drop(item.next_write) | std::views::take(budget))
       overlay_.prefetch_row(write.row);
-    for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write) {
+    for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write, --queued_block_count_) {
       const HomeWrites::Write& write = content.writes[item.next_write];
       if (!is_current(content, write)) continue;
       if (try_omit(content, {write.row, write.row + 1})) {
@@ -287,7 +300,7 @@ void HomeWriter::add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& 
   const uint64_t offset = context_.layout.get_row_offset(write.row);
   if (write.data != nullptr) {
     if (ios.empty() || ios.back().operation != DiskOperation::kWrite) {
-      ios.push_back({.operation = DiskOperation::kWrite, .lends_blocks = true});
+      ios.push_back({.operation = DiskOperation::kWrite, .retain_buffers = retain_blocks});
       ios.back().buffers.reserve(max_block_count);
       ios.back().ranges.reserve(max_block_count);
     }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "engine/array/overlay.h"
+#include "engine/array/round_sizer.h"
 #include "engine/checkpoint/checkpointer.h"
 #include "engine/session/channels.h"
 
@@ -74,6 +75,7 @@ class HomeWriter {
   void settle_item(std::deque<Item>& items, size_t index);
   void publish_lag();
   Task<> measure_disk_wait();
+  bool has_lagging_writer(TimePoint now) const;
   bool is_waiting_for_disk(TimePoint time, uint64_t committed_sequence) const;
 
   Context& context_;
@@ -89,8 +91,11 @@ class HomeWriter {
   std::deque<Item> queued_;
   std::deque<Item> written_;
   std::deque<Item> flushed_;
+  size_t queued_block_count_ = 0;  // The writes of `queued_` that no round has taken. Valid only with a session.
+  RoundSizer round_sizer_{2 * context_.options.checkpoint_interval};
   SessionId session_id_ = kNoSession;
   std::optional<uint64_t> generation_;  // Of the slot, when forward_stale_items() last examined all of `queued_`.
+  bool is_any_writer_lagging_ = false;  // As of the last sample of measure_disk_wait().
   bool is_holding_tail_ = false;
   bool has_reported_hold_ = false;  // Since the last session.
   Notifier wake_;

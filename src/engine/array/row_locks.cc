@@ -23,30 +23,44 @@ void RowLocks::remove_blocker(FenceEntry& fence) {
   if (--fence.blocker_count == 0) fence.unblocked.notify_all();
 }
 
-void RowLocks::erase_rows(std::vector<uint64_t>& sorted_rows, absl::FunctionRef<bool(FenceEntry&)> excludes_row) const {
+void RowLocks::erase_rows(std::vector<uint64_t>& sorted_rows,
+                          absl::FunctionRef<bool(FenceEntry&, uint64_t row)> excludes_row) const {
   // The fences of a rebuild are adjacent, so most rows need no search.
   const RowRange bounds = fences_.get_bounds();
   std::erase_if(sorted_rows, [&](uint64_t row) {
     bool is_excluded = false;
     if (!bounds.overlaps({row, row + 1})) return false;
-    fences_.visit_overlaps({row, row + 1},
-                           [&](FenceEntry* fence) { is_excluded |= fence->contains(row) && excludes_row(*fence); });
+    fences_.visit_overlaps(
+        {row, row + 1}, [&](FenceEntry* fence) { is_excluded |= fence->contains(row) && excludes_row(*fence, row); });
     return is_excluded;
   });
 }
 
-void RowLocks::erase_fenced_rows(std::vector<uint64_t>& sorted_rows) {
+void RowLocks::erase_fenced_rows(std::vector<uint64_t>& sorted_rows, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  erase_rows(sorted_rows, [](FenceEntry&) { return true; });
+  erase_rows(sorted_rows, [](FenceEntry&, uint64_t) { return true; });
+  std::erase_if(sorted_rows, [&](uint64_t row) {
+    const auto turn = turn_end_times_.find(row);
+    if (turn == turn_end_times_.end()) return false;
+    turn->second = std::min(turn->second, now + kDestageTurnDuration);
+    if (now < turn->second) return true;
+    turn_end_times_.erase(turn);
+    return false;
+  });
 }
 
 RowLocks::BatchLock::BatchLock(RowLocks& locks, std::vector<uint64_t>& sorted_rows) : locks_(locks) {
   ECVOL_CHECK(std::ranges::is_sorted(sorted_rows), sorted_rows.size());
   const std::lock_guard lock(locks_.mutex_);
-  locks_.erase_rows(sorted_rows, [](FenceEntry& fence) {
-    fence.has_delayed_destage |= !fence.admits_destages;
-    return !fence.admits_destages;
+  locks_.erase_rows(sorted_rows, [this](FenceEntry& fence, uint64_t row) {
+    if (fence.admits_destages) return false;
+    fence.has_delayed_destage = true;
+    if (!fence.rows.empty()) locks_.turn_end_times_[row] = kNoDeadline;
+    return true;
   });
+  if (!locks_.turn_end_times_.empty()) {
+    for (const uint64_t row : sorted_rows) locks_.turn_end_times_.erase(row);
+  }
   entry_ = locks_.batches_.insert(locks_.batches_.end(), {.rows = sorted_rows});
 }
 

@@ -1,6 +1,7 @@
 // Keeps destage and the window walkers off each other's rows (R2).
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
@@ -85,18 +86,25 @@ class RowLocks {
     bool is_released_ = false;
   };
 
-  void erase_fenced_rows(std::vector<uint64_t>& sorted_rows);
+  // For a walk that repeats. It also erases the rows whose destage has the next turn because a fence of listed rows has
+  // delayed it. That turn ends after `kDestageTurnDuration`, since the destage may need space that only the walk frees.
+  void erase_fenced_rows(std::vector<uint64_t>& sorted_rows, TimePoint now = get_time());
+
+  static constexpr Duration kDestageTurnDuration = 25ms;  // Covers two retries of a destage.
 
  private:
   static void remove_blocker(FenceEntry& fence);
   // Erases each row for which `excludes_row` holds of a fence that contains it. It is called for all such fences. The
   // mutex is held.
-  void erase_rows(std::vector<uint64_t>& sorted_rows, absl::FunctionRef<bool(FenceEntry&)> excludes_row) const;
+  void erase_rows(std::vector<uint64_t>& sorted_rows,
+                  absl::FunctionRef<bool(FenceEntry&, uint64_t row)> excludes_row) const;
 
   SpinningMutex mutex_;
   RangeIndex<RowRange, uint64_t, FenceEntry*> fences_;
   uint64_t last_serial_ = 0;
   std::list<BatchEntry> batches_;
+  // By delayed row. The time is kNoDeadline until a walk finds the row without a fence.
+  absl::flat_hash_map<uint64_t, TimePoint> turn_end_times_;
 };
 
 }  // namespace ecvol

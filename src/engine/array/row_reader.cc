@@ -38,6 +38,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       round_request_count_ = 0;
       const uint64_t load_ticket = array_.checksums_loaded.get_ticket();
       const Outcome outcome = advance_rows(now);
+      // Sessions remembers the outages, and leaves the short ones out.
+      if (has_blocked_row_ && !is_outage_) options_.deadline.add_blockage(now);
       const bool waits_for_members = options_.waits_for_members && !array_.sessions.is_failing_fast();
       if (outcome == Outcome::kBlocked && waits_for_members && is_waiting_for_checksums()) {
         co_await array_.checksums_loaded.wait(load_ticket, now + kLoadPollInterval);
@@ -77,7 +79,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       targets.reserve(block_count);
     }
     uint32_t member = 0;
-    MemberIo io{.lends_blocks = true};
+    MemberIo io{.retain_buffers = retain_blocks};
     Targets targets{};
   };
 
@@ -141,6 +143,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     row.failed = row.failed | positions;
     if (!has_excess_failures(row)) return;
     has_found_excess_failures_ = true;
+    options_.deadline.add_blockage(get_time());
     if (get_time() >= start_time_ + array_.context.timeouts.redundant_read_timeout)
       array_.sessions.record_excess_read_failures();
   }
@@ -160,7 +163,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
   Blockage get_blockage(TimePoint now) const {
     // A reader that does not wait for members holds rows or a takeover up, so slow disks also end it at its deadline.
-    if (!options_.waits_for_members) return now >= options_.deadline ? Blockage::kPresent : Blockage::kNone;
+    if (!options_.waits_for_members) return now >= options_.deadline.time ? Blockage::kPresent : Blockage::kNone;
     if (has_blocked_row_ || options_.is_blocked) return Blockage::kPresent;
     return has_found_excess_failures_ ? Blockage::kPast : Blockage::kNone;
   }
@@ -506,9 +509,10 @@ Task<bool> read_table_blocks(Array& array, Channels& channels, std::vector<Table
     rows.back().first_choice.insert(id.location.position);
   }
   array.context.counters.table_block_reads.add(ids.size());
+  // This read may outlast the request that has started it.
   rows = co_await read_rows(
       array, channels, std::move(rows),
-      {.deadline = options.deadline, .waits_for_members = options.waits_for_members, .skips_damaged_rows = true});
+      {.deadline = options.deadline.time, .waits_for_members = options.waits_for_members, .skips_damaged_rows = true});
   bool is_complete = true;
   auto row = rows.begin();
   for (const TableBlockId& id : ids) {

@@ -8,7 +8,7 @@
 namespace ecvol {
 
 struct RowReadOptions {
-  TimePoint deadline;
+  RequestDeadline deadline;
   // A tenant waits for disks to return. A destage gives up at once, because it holds rows that a repair may need.
   bool waits_for_members = false;
   bool skips_lost_blocks = false;

@@ -40,6 +40,9 @@ class VolumeHandle final : public Volume {
   Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration) override {
     return run_handle_request(scope_, *state_, state_->write_bytes(offset, data, queue_duration));
   }
+  Task<Status> write_block(uint64_t offset, const Block& block, Duration queue_duration) override {
+    return run_handle_request(scope_, *state_, state_->write_bytes(offset, block.get_bytes(), queue_duration, &block));
+  }
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) override {
     return run_handle_request(scope_, *state_, state_->write_zeroes(offset, length, queue_duration));
   }
@@ -176,6 +179,15 @@ std::vector<VolumeInfo> Catalog::list_volumes() const {
   volumes.reserve(volume_ids_.size());
   for (const auto& [name, id] : volume_ids_) volumes.push_back(describe_entry(entries_.at(id)));
   return volumes;
+}
+
+std::vector<std::string> Catalog::list_former_name_holders(const std::string& name) const {
+  if (totals_.is_damaged && store_.is_header_lost()) return {kAnyNameHolder};
+  std::vector<std::string> client_names;
+  for (const FormerNameHolder& holder : store_.get_former_name_holders()) {
+    if (holder.name == name) client_names.push_back(holder.client_name);
+  }
+  return client_names;
 }
 
 Result<VolumeInfo> Catalog::get_volume_info(const std::string& name) {

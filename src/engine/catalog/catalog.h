@@ -60,6 +60,7 @@ class Catalog {
   Result<std::shared_ptr<Volume>> open_volume(const std::string& name, std::shared_ptr<void> owner);
   std::vector<VolumeInfo> list_volumes() const;
   Result<VolumeInfo> get_volume_info(const std::string& name);
+  std::vector<std::string> list_former_name_holders(const std::string& name) const;
   Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes);
   Task<Status> rename_volume(std::string name, std::string new_name);
   Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);

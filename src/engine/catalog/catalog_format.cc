@@ -231,6 +231,8 @@ StoredEntry to_stored(const VolumeEntry& entry) {
     if (trim.has_partial_blocks())
       stored.attributes.back().value += fmt::format(" {} {}", trim.head_size, trim.tail_size);
     if (trim.old_entries) stored.attributes.back().value += fmt::format(" {}", *trim.old_entries);
+    if (trim.stage == TrimStage::kCommitted) stored.attributes.back().value += " all";
+    if (trim.stage == TrimStage::kPartialBlocks) stored.attributes.back().value += " ends";
   }
   if (entry.nonce != 0) stored.attributes.push_back({kNonceAttribute, std::to_string(entry.nonce)});
   return stored;
@@ -243,7 +245,13 @@ bool extract_trim(VolumeEntry& entry) {
   StoredTrim& trim = entry.trim;
   const std::array fields = {&trim.blocks.begin, &trim.blocks.end, &trim.head_size, &trim.tail_size};
   if (numbers.size() == fields.size() + 1) {
-    if (!absl::SimpleAtoi(numbers.back(), &trim.old_entries.emplace())) return false;
+    if (numbers.back() == "all") {
+      trim.stage = TrimStage::kCommitted;
+    } else if (numbers.back() == "ends") {
+      trim.stage = TrimStage::kPartialBlocks;
+    } else if (!absl::SimpleAtoi(numbers.back(), &trim.old_entries.emplace())) {
+      return false;
+    }
     numbers.pop_back();
   }
   if (numbers.size() != 2 && numbers.size() != fields.size()) return false;

@@ -59,7 +59,7 @@ Task<Status> Checkpointer::commit_checkpoint(TimePoint deadline, Urgency urgency
 }
 
 // No successor serves before the end of a lease (M4), also of one that slow disks confirm only after that end.
-Task<Status> Checkpointer::wait_for_lease(TimePoint deadline) {
+Task<Status> Checkpointer::wait_for_lease(RequestDeadline deadline) {
   const BootTime start_time = get_boot_time();
   const auto is_finished = [&] { return start_time < lease_end_time_.load() || context_.scope.is_stopped(); };
   const auto is_blocked = [this] {
@@ -105,7 +105,6 @@ Task<> Checkpointer::build_version() {
   }
   version.build_time = get_time();
   version.checkpoint.feature_flags |= added_feature_flags_;
-  version.checkpoint.awaits_late_members = sessions_.awaits_late_members;
   version.checkpoint.id = {context_.term, sequence};
   version.checkpoint.lease_nanoseconds = context_.options.lease_duration.count();
   newest_ = std::make_shared<const Version>(std::move(version));

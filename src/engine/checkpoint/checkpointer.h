@@ -41,7 +41,7 @@ class Checkpointer {
   Task<Status> commit_checkpoint(TimePoint deadline, Urgency urgency = Urgency::kNow);
   bool has_lease() const { return get_boot_time() < lease_end_time_.load(); }
   // Waits for a lease that ends after the start of this call. It may have expired when the call returns.
-  Task<Status> wait_for_lease(TimePoint deadline);
+  Task<Status> wait_for_lease(RequestDeadline deadline);
 
   // The control thread.
   // Before run(): `bytes` is the log of `checkpoint`, from which the marks were loaded.

@@ -321,10 +321,14 @@ Task<Result<ReservedDisk>> reserve_checked_disk(DiskConnector& connector, std::s
                                                 std::function<Status(const Superblock&)> check) {
   Result<DiskHandle> disk = co_await DiskHandle::reserve(connector, std::move(address), timeout);
   if (!disk.ok()) co_return disk.status();
-  Result<Superblock> superblock = co_await disk->read_superblock();
+  co_return co_await check_reserved_disk(*std::move(disk), std::move(check));
+}
+
+Task<Result<ReservedDisk>> check_reserved_disk(DiskHandle disk, std::function<Status(const Superblock&)> check) {
+  Result<Superblock> superblock = co_await disk.read_superblock();
   if (!superblock.ok()) co_return superblock.status();
   ECVOL_CO_RETURN_IF_ERROR(check(*superblock));
-  co_return ReservedDisk{*std::move(disk), *std::move(superblock)};
+  co_return ReservedDisk{std::move(disk), *std::move(superblock)};
 }
 
 }  // namespace ecvol

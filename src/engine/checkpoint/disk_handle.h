@@ -125,6 +125,8 @@ struct ReservedDisk {
 // Reserves a disk whose probed superblock passed `check`, and repeats the check, because the disk may have changed.
 Task<Result<ReservedDisk>> reserve_checked_disk(DiskConnector& connector, std::string address, Duration timeout,
                                                 std::function<Status(const Superblock&)> check);
+// The part of that which follows the reservation.
+Task<Result<ReservedDisk>> check_reserved_disk(DiskHandle disk, std::function<Status(const Superblock&)> check);
 
 // Prefixes the message with the disk's address.
 Status add_disk_address(const Status& status, const std::string& address);

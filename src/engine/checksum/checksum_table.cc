@@ -32,9 +32,12 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   shards_ = std::vector<Shard>(std::min<uint64_t>(regions_.size(), kMaxShardCount));
   shard_slot_count_ = std::min(divide_rounding_up(regions_.size(), shards_.size()) * region_block_count_,
                                cache_size_ / (kBlockSize + sizeof(CacheSlot)) / shards_.size());
-  // After uniform writes, no region's vector then grows.
-  loaded_entry_capacity_ =
-      (record.log_head - record.log_tail) * layout_.data_count * kLogBlockRecordCount / regions_.size() * 9 / 8;
+  section_region_count_ = geometry_.get_section_region_count(layout_);
+  for (const uint64_t tail : record.list_section_tails(layout_)) {
+    // After uniform writes, no region's vector then grows.
+    const uint64_t record_count = (record.log_head - tail) * layout_.data_count * kLogBlockRecordCount;
+    loaded_sections_.push_back({.tail = tail, .entry_capacity = record_count / regions_.size() * 9 / 8});
+  }
   // The last replica extent may have rows beyond those of the last log row.
   log_rows_.resize(geometry_.log_row_count + layout_.get_extent_row_count());
   for (uint64_t sequence = record.log_tail; sequence < record.log_head; ++sequence)
@@ -321,7 +324,7 @@ void ChecksumTable::load_records(std::span<const LogRecord> records) {
 void ChecksumTable::load_record(const LogRecord& record, uint64_t region_index) {
   Region& region = regions_[region_index];
   if (record.get_kind() == LogRecord::Kind::kEntry) {
-    if (region.loaded_entries.empty()) region.loaded_entries.reserve(loaded_entry_capacity_);
+    if (region.loaded_entries.empty()) region.loaded_entries.reserve(get_loaded_section(region_index).entry_capacity);
     region.loaded_entries.emplace_back(get_index(record.get_location()), record.get_entry());
     return;
   }

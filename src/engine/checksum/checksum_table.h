@@ -67,6 +67,10 @@ class ChecksumTable {
   // Loading. The log is applied from its head to its tail, and by one thread for each region.
   bool is_loading() const { return is_loading_.load(); }
   bool is_record_valid(const LogRecord& record) const;
+  // Whether the load needs the valid `record` of the log row `sequence`. About half of a long log is merged already.
+  bool is_record_needed(const LogRecord& record, uint64_t sequence) const {
+    return sequence >= get_loaded_section(record.get_region(region_span_)).tail;
+  }
   void load_records(std::span<const LogRecord> records);
   // Without `is_complete` any entry may be outdated.
   void finish_load(bool is_complete);
@@ -167,6 +171,10 @@ class ChecksumTable {
     bool has_recomputation_request = false;
     RegionChanges changes;  // Its cleared ranges complete the second cache line.
   };
+  struct LoadedSection {
+    uint64_t tail = 0;
+    uint64_t entry_capacity = 0;  // With which a region's `loaded_entries` start.
+  };
   struct LogRow {
     WriteVersion write_version;
     BitMask used_rows;  // Bit 0 is the row itself, and the following ones are its replica rows.
@@ -196,6 +204,9 @@ class ChecksumTable {
   std::optional<TableBlockId> find_row_checksums(uint64_t row, BitMask positions, const TableBlocks& blocks,
                                                  RowChecksums& checksums, ShardLock& lock);
   Shard& get_shard(uint64_t region) const { return shards_[region % shards_.size()]; }
+  const LoadedSection& get_loaded_section(uint64_t region) const {
+    return loaded_sections_[region / section_region_count_];
+  }
   uint32_t get_index(BlockLocation location) const {
     return location.row % region_span_ * layout_.data_count + location.position;
   }
@@ -235,7 +246,8 @@ class ChecksumTable {
   uint64_t region_span_ = 0;
   uint64_t region_block_count_ = 0;
   uint64_t shard_slot_count_ = 0;
-  uint64_t loaded_entry_capacity_ = 0;  // With which a region starts.
+  uint64_t section_region_count_ = 0;
+  std::vector<LoadedSection> loaded_sections_;
   std::atomic<bool> exists_ = false;
   std::atomic<bool> is_loading_ = true;
   std::vector<Region> regions_;

@@ -2,11 +2,12 @@
 
 namespace ecvol {
 
-ChecksumStore::ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record,
-                             const Uuid& set_uuid)
+ChecksumStore::ChecksumStore(Array& array, std::vector<Channels*> channels, std::vector<Channels*> load_channels,
+                             ChecksumRecord& record, const Uuid& set_uuid)
     : array_(array),
       context_(array.context),
       channels_(std::move(channels)),
+      load_channels_(std::move(load_channels)),
       control_executor_(Executor::get_current()),
       record_(record),
       set_uuid_(set_uuid) {
@@ -84,7 +85,7 @@ Task<> ChecksumStore::run(bool was_stopped_cleanly) {
   log_task.spawn(log_->run());
 
   const bool is_complete =
-      co_await load_checksum_log(array_, channels_, first_record.log_tail, first_record.log_head, log_wait_);
+      co_await load_checksum_log(array_, load_channels_, first_record.log_tail, first_record.log_head, log_wait_);
   if (!context_.scope.is_stopped()) {
     array_.checksums.finish_load(is_complete);
     array_.checksums_loaded.notify_all();

@@ -11,8 +11,10 @@ namespace ecvol {
 // Belongs to the control thread. The log runs on the executor of the first of `channels`, and merges on all.
 class ChecksumStore {
  public:
-  // Every checkpoint carries `record`, which belongs to the control thread.
-  ChecksumStore(Array& array, std::vector<Channels*> channels, ChecksumRecord& record, const Uuid& set_uuid);
+  // The load of the log runs on `load_channels`. Every checkpoint carries `record`, which belongs to the control
+  // thread.
+  ChecksumStore(Array& array, std::vector<Channels*> channels, std::vector<Channels*> load_channels,
+                ChecksumRecord& record, const Uuid& set_uuid);
 
   // Opens the set's table, if it has one, before the replay of the journals. A checkpoint is committed between this and
   // start(), unless the table is new.
@@ -44,6 +46,7 @@ class ChecksumStore {
   Array& array_;
   Context& context_;
   const std::vector<Channels*> channels_;
+  const std::vector<Channels*> load_channels_;
   Executor& control_executor_;
   ChecksumRecord& record_;
   const Uuid set_uuid_;

@@ -75,17 +75,17 @@ class LogLoader {
     co_return true;
   }
 
-  // Adds `records` of the log row `row` in reverse order, and returns how many of them are no padding.
-  size_t add_records(uint64_t row, std::span<const LogRecord> records, Chunk& chunk) {
+  // Adds the needed `records` of the log row `sequence` in reverse order. Returns how many `records` are no padding.
+  size_t add_records(uint64_t sequence, std::span<const LogRecord> records, Chunk& chunk) {
     const uint64_t region_span = geometry_.get_region_span(layout_);
     size_t record_count = 0;
     for (const LogRecord& record : records | std::views::reverse) {
       if (record.get_kind() == LogRecord::Kind::kPadding) continue;
       ++record_count;
-      if (array_.checksums.is_record_valid(record)) {
+      if (!array_.checksums.is_record_valid(record)) {
+        discard_row(geometry_.get_log_row(layout_, sequence));
+      } else if (array_.checksums.is_record_needed(record, sequence)) {
         chunk[record.get_region(region_span) / kAdjacentRegionCount % chunk.size()].push_back(record);
-      } else {
-        discard_row(row);
       }
     }
     return record_count;
@@ -95,7 +95,7 @@ class LogLoader {
     const bool is_replicated = has_replica_mark(row.blocks[0]);
     size_t record_count = 0;
     for (uint32_t position = is_replicated ? 1 : layout_.data_count; position-- > 0;)
-      record_count += add_records(row.row, get_block_payload<LogRecord>(row.blocks[position]), chunk);
+      record_count += add_records(sequence, get_block_payload<LogRecord>(row.blocks[position]), chunk);
     if (!is_replicated && is_complete_ && geometry_.has_replica_rows(sequence)) {
       array_.checksums.set_log_write_version(sequence, read_write_version(row.blocks[0].data()),
                                              count_replica_rows(record_count));
@@ -146,7 +146,7 @@ class LogLoader {
         array_.checksums.set_log_write_version(sequence, initial_checksums.write_version);
       const ReplicaRead replicas = co_await read_replicated_records(array_, channels, sequence);
       if (replicas.records) {
-        add_records(row.row, *replicas.records, chunk);
+        add_records(sequence, *replicas.records, chunk);
         co_return true;
       }
       if (row.is_damaged) {

@@ -4,6 +4,7 @@
 
 #include "engine/catalog/catalog_recheck.h"
 #include "engine/controller/dropped_writes.h"
+#include "engine/rebuild/remote_decoders.h"
 
 namespace ecvol {
 namespace {
@@ -65,7 +66,8 @@ ActiveSet::ActiveSet(ControllerResources& resources, TakeoverResult& takeover, E
       journal_maintenance_(context_, sessions_, space_, checkpointer_, bulk_channels_),
       array_(context_, sessions_, validity_, checkpointer_,
              assign_home_writers(context_.layout, foreground_channels_.size(), destage_channels_)),
-      checksum_store_(array_, helper_channels_, membership_.get_checksum_record(), set_uuid_),
+      checksum_store_(array_, helper_channels_, concatenate(helper_channels_, destage_channels_),
+                      membership_.get_checksum_record(), set_uuid_),
       pacer_(
           context_, resources.pacer_settings, bulk_channels_.size() - foreground_channels_.size(),
           [this] { return read_pacer_inputs(); }, [this] { return count_requests(); }),
@@ -80,10 +82,15 @@ std::vector<std::unique_ptr<WindowWorker>> ActiveSet::make_window_workers() {
   std::vector<ThreadRole> roles(executors.rebuild.size(), ThreadRole::kRebuild);
   roles.insert(roles.end(), executors.destage.size(), ThreadRole::kDestage);
   roles.insert(roles.end(), executors.foreground.size(), ThreadRole::kForeground);
+  std::shared_ptr<RemoteDecoders> decoders;
+  if (auto* const connector = dynamic_cast<DecoderConnector*>(&resources_.connector);
+      connector != nullptr && connector->is_decoding_enabled()) {
+    decoders = std::make_shared<RemoteDecoders>(array_, *connector, executors.rebuild);
+  }
   std::vector<std::unique_ptr<WindowWorker>> workers;
   workers.reserve(roles.size());
   for (size_t index = 0; index < roles.size(); ++index)
-    workers.push_back(std::make_unique<WindowWorker>(array_, *bulk_channels_[index], roles[index]));
+    workers.push_back(std::make_unique<WindowWorker>(array_, *bulk_channels_[index], roles[index], decoders));
   return workers;
 }
 
@@ -448,7 +455,9 @@ PacerInputs ActiveSet::read_pacer_inputs() const {
       array_.checksum_queue.is_log_nearly_full && array_.checksums.get_blocking_rows().empty();
   inputs.is_destage_behind = budget_.is_destage_behind(context_.options);
   inputs.has_redundancy = sessions_.has_redundancy();
-  inputs.are_members_local = bulk_channels_.front()->are_members_local();
+  // A local drive takes 40 us for this, during which the tenants' requests wait. Packets make it too small for a
+  // socket.
+  if (bulk_channels_.front()->are_members_local()) inputs.max_read_size = 256 * kKiB;
   return inputs;
 }
 

@@ -94,6 +94,9 @@ SetStatus ActiveSet::get_status() const {
     const uint32_t slot = checkpoint.find_copy_target(index).value_or(index);
     RebuildStatus& rebuild = *member.rebuild;
     rebuild.cursor_bytes = std::max(rebuild.checkpoint_bytes, validity_.get_cursor(slot) * kBlockSize);
+    // A pending switch shows its copy as complete, and may precede the commit of the last windows.
+    if (slot == index && !member.incoming_address.empty())
+      rebuild.checkpoint_bytes = get_committed_cursor(checkpoint.slots[slot].disk_uuid) * kBlockSize;
     rebuild.decoded_bytes = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).decoded_bytes.load() : 0;
     rebuild.bytes_per_second = rebuild.cursor_bytes != 0 ? walker_.get_progress(slot).bytes_per_second.load() : 0;
     if (rebuild.bytes_per_second != 0) rebuild.eta_seconds = walker_.get_progress(slot).eta_seconds;

@@ -472,6 +472,12 @@ Task<Result<VolumeInfo>> Controller::get_volume_info(std::string name) {
   });
 }
 
+Task<Result<std::vector<std::string>>> Controller::list_former_name_holders(std::string name) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [name](const ActivePointer& active) {
+    return make_ready_task<std::vector<std::string>>(active->get_catalog().list_former_name_holders(name));
+  });
+}
+
 Task<Status> Controller::create_volume(std::string name, uint64_t size, VolumeAttributes attributes) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return active->get_catalog().create_volume(name, size, attributes);

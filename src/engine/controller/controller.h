@@ -64,6 +64,8 @@ class Controller {
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes();
   Task<Result<VolumeInfo>> get_volume_info(std::string name);
+  // For a name that no volume has (V6). The result is kAnyNameHolder if the catalog has lost the list.
+  Task<Result<std::vector<std::string>>> list_former_name_holders(std::string name);
   // A name has 1 to 128 letters, digits, '.', '_' and '-'. A size is a positive multiple of 4 KiB.
   Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes = {});
   // Open handles stay usable.

@@ -237,6 +237,8 @@ Task<Status> check_snapshots(const Layout& layout, RowBuffer& buffer, std::vecto
     extents_by_owner[(*owners)[extent].volume_id].push_back(extent);
   for (VolumeEntry& volume : volumes) {
     volume.snapshots.recover_entries(region.get_snapshot_epoch(volume.id));
+    if (const std::string name = volume.snapshots.find_available_name(volume.rollback.snapshot_id); !name.empty())
+      report.unfinished_rollbacks.push_back(volume.name + "/" + name);
     std::vector<std::string> intact_names;
     for (const SnapshotEntry& snapshot : volume.snapshots.entries) {
       if (snapshot.state == SnapshotState::kExpired) continue;

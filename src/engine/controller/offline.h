@@ -34,6 +34,7 @@ struct CheckReport {
   std::vector<std::string> orphaned_clones;    // The catalog lacks their templates.
   uint64_t snapshot_count = 0;                 // Without the expired ones.
   std::vector<std::string> damaged_snapshots;  // VOLUME/NAME. They need an undo log with a missing or malformed part.
+  std::vector<std::string> unfinished_rollbacks;  // VOLUME/NAME of their snapshots.
 };
 
 // Compares every row's parity with its data, and every data block that is not listed as bad with its checksum, and

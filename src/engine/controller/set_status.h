@@ -174,6 +174,7 @@ struct SetStatus {
   std::vector<DuplicateDisk> duplicate_disks;
   std::string members_file_error;       // Set by ecvold while it cannot store the controller's KnownSet.
   double recent_writes_per_second = 0;  // Set by ecvold: the tenants' writes, averaged over about a minute.
+  uint32_t recent_host_count = 0;       // Set by ecvold: the hosts whose agents reach this controller.
   OutageCause outage_cause = OutageCause::kNone;
   ScrubStatus scrub;
   ChecksumStatus checksums;

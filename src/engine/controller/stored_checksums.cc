@@ -29,6 +29,7 @@ Task<Status> StoredChecksums::load_log(ChecksumRecord record) {
       std::ranges::copy(get_block_payload<LogRecord>(block), std::back_inserter(records));
     std::erase_if(records, [](const LogRecord& entry) { return entry.get_kind() == LogRecord::Kind::kPadding; });
     is_complete &= std::erase_if(records, [&](const LogRecord& entry) { return !table_.is_record_valid(entry); }) == 0;
+    std::erase_if(records, [&](const LogRecord& entry) { return !table_.is_record_needed(entry, sequence); });
     std::ranges::reverse(records);
     table_.load_records(records);
   }

@@ -1,1 +1,1 @@
-ecvol_add_library(disk ecvol_base)
+ecvol_add_library(disk ecvol_base ecvol_format)

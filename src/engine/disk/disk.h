@@ -36,6 +36,19 @@ struct LeasedPart {
   std::shared_ptr<void> owner{};
 };
 
+// Returns an owner that keeps `buffers` allocated.
+using BufferRetainer = absl::AnyInvocable<std::shared_ptr<const void>(std::span<const iovec> buffers) const>;
+
+// The BufferRetainer for buffers each of which is the data of a Block.
+inline std::shared_ptr<const void> retain_blocks(std::span<const iovec> buffers) {
+  const auto blocks = std::make_shared<std::vector<Block>>();
+  for (const iovec& buffer : buffers) {
+    ECVOL_CHECK(buffer.iov_len == kBlockSize, buffer.iov_len);
+    blocks->push_back(Block::share_data(static_cast<uint8_t*>(buffer.iov_base)));
+  }
+  return blocks;
+}
+
 // The request, its iovec array and the buffers stay valid until complete() is called.
 struct DiskRequest {
   virtual ~DiskRequest() = default;
@@ -52,13 +65,10 @@ struct DiskRequest {
   DiskOperation operation = DiskOperation::kRead;
   bool force_unit_access = false;  // For kWrite and kWriteZeroes.
   bool prevents_merging = false;   // The request must not hang or fail because an adjacent one does.
-  // Each buffer is the data of a Block, so the connection may transfer it without a copy. If the request fails, the
-  // disk may still access those blocks, and the connection keeps references to them. The caller must not use them then,
-  // except to read those of a write.
-  bool lends_blocks = false;
-  // For kWrite: the buffers stay valid and unchanged for as long as their owner lives. The connection may keep a
-  // reference to it instead of copying them, and drops that on its own executor.
-  const std::shared_ptr<const void>* buffer_owner = nullptr;
+  // Lends the buffers, so the connection may transfer them without a copy. If the request fails while the disk may
+  // still access them, the connection calls this first, and later drops the result on its own executor. After a failure
+  // the caller must not use the buffers, except to read those of a write.
+  const BufferRetainer* retain_buffers = nullptr;
   uint64_t offset = 0;  // Offset, length, and each buffer's address and size are multiples of kBlockSize.
   uint64_t length = 0;
   std::span<const iovec> buffers;    // For kRead and kWrite: `length` bytes in at most 1024 buffers.
@@ -99,7 +109,7 @@ class DiskConnection {
   // Requests that are submitted in one iteration of the event loop are sent as one batch. Queue depth is unlimited.
   virtual void submit(DiskRequest& request) = 0;
   // Completes outstanding and later requests with kUnavailable, without waiting for the disk. The disk may hold them
-  // for ever, but no longer accesses their buffers, except lent blocks. A late write stores the data that was
+  // for ever, but no longer accesses their buffers, except lent ones. A late write stores the data that was
   // submitted, or a part of it.
   virtual void close() = 0;
 };

@@ -133,13 +133,23 @@ uint64_t ChecksumRecord::count_uncovered_rows() const {
 }
 
 void ChecksumRecord::advance_merge(const Layout& layout, uint64_t start_sequence) {
-  const uint64_t section_region_count = geometry.get_section_step_count(layout) * geometry.step_region_count;
+  const uint64_t section_region_count = geometry.get_section_region_count(layout);
   pass_heads.resize(geometry.get_section_count(layout));
   if (next_region % section_region_count == 0) pass_heads[next_region / section_region_count] = start_sequence;
   next_region += geometry.step_region_count;
   if (next_region >= geometry.get_region_count(layout)) next_region = 0;
   if (next_region % section_region_count == 0)
     log_tail = std::max(log_tail, pass_heads[next_region / section_region_count]);
+}
+
+std::vector<uint64_t> ChecksumRecord::list_section_tails(const Layout& layout) const {
+  std::vector<uint64_t> tails(geometry.get_section_count(layout), log_tail);
+  // The merge may have begun this section without finishing it.
+  const uint64_t current_section = next_region / geometry.get_section_region_count(layout);
+  for (size_t section = 0; section < pass_heads.size(); ++section) {
+    if (section != current_section) tails[section] = std::max(log_tail, pass_heads[section]);
+  }
+  return tails;
 }
 
 uint64_t ChecksumRecord::predict_log_length(const Layout& layout, double step_row_count) const {

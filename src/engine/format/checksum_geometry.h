@@ -71,6 +71,9 @@ struct ChecksumGeometry {
   uint64_t get_section_step_count(const Layout& layout) const {
     return divide_rounding_up(get_step_count(layout), kMaxSectionCount);
   }
+  uint64_t get_section_region_count(const Layout& layout) const {
+    return get_section_step_count(layout) * step_region_count;
+  }
   uint64_t get_section_count(const Layout& layout) const {
     return divide_rounding_up(get_step_count(layout), get_section_step_count(layout));
   }
@@ -193,6 +196,8 @@ struct ChecksumRecord {
   uint32_t find_log_term(uint64_t sequence) const;
   // Records the next step, which began when log_head was `start_sequence`.
   void advance_merge(const Layout& layout, uint64_t start_sequence);
+  // By section: the first log row whose records its regions need. The merge has stored or repeated the earlier ones.
+  std::vector<uint64_t> list_section_tails(const Layout& layout) const;
   // The greatest length that the log reaches until the running passes have ended, if it grows by `step_row_count`
   // rows with each step.
   uint64_t predict_log_length(const Layout& layout, double step_row_count) const;

@@ -6,6 +6,8 @@
 namespace ecvol {
 namespace {
 
+constexpr size_t kPageSize = 4096;
+
 // Four vectors for each input hide the latency of the instructions, and fetch four cache lines at once.
 template <size_t kOutputCount, size_t kVectorCount>
 __attribute__((target("avx512f,avx512bw,gfni"))) void multiply_range(size_t begin, size_t end, const uint64_t* matrices,
@@ -13,9 +15,11 @@ __attribute__((target("avx512f,avx512bw,gfni"))) void multiply_range(size_t begi
                                                                      std::span<const uint8_t* const> inputs,
                                                                      uint8_t* const* outputs, bool accumulates) {
   // Inputs that a drive has written are in no cache, and the processor's own prefetch stops at each page.
-  const size_t prefetch_distance = inputs.size() == 1 ? 4096 : 1024;
+  const size_t prefetch_distance = inputs.size() == 1 ? kPageSize : 1024;
   for (size_t offset = begin; offset < end; offset += kVectorCount * kGfniVectorSize) {
     const bool prefetches = offset + prefetch_distance < end;
+    // The second-level cache has more misses in flight than the first.
+    const bool prefetches_next_page = inputs.size() != 1 && offset + kPageSize < end;
     __m512i sums[kOutputCount][kVectorCount];
     for (size_t output = 0; output < kOutputCount; ++output) {
       for (size_t index = 0; index < kVectorCount; ++index) {
@@ -25,8 +29,10 @@ __attribute__((target("avx512f,avx512bw,gfni"))) void multiply_range(size_t begi
     }
     for (size_t input = 0; input < inputs.size(); ++input) {
       for (size_t index = 0; index < kVectorCount; ++index) {
-        if (prefetches) __builtin_prefetch(inputs[input] + offset + index * kGfniVectorSize + prefetch_distance);
-        const __m512i data = _mm512_loadu_si512(inputs[input] + offset + index * kGfniVectorSize);
+        const uint8_t* const source = inputs[input] + offset + index * kGfniVectorSize;
+        if (prefetches) _mm_prefetch(source + prefetch_distance, _MM_HINT_T0);
+        if (prefetches_next_page) _mm_prefetch(source + kPageSize, _MM_HINT_T1);
+        const __m512i data = _mm512_loadu_si512(source);
         for (size_t output = 0; output < kOutputCount; ++output) {
           __m512i matrix = _mm512_set1_epi64(static_cast<int64_t>(matrices[output * matrix_width + input]));
           // Keeps the matrix in a register. Clang 19 encodes a wrong displacement if it folds the broadcast.

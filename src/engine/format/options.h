@@ -81,6 +81,8 @@ struct EngineOptions {
   // As a standby, it reads a twentieth as much, and takes over up to a third of a lease later. It is for the many
   // standbys of a pod, so the daemon sets it with `controllers` (journal/ranked-controllers.md).
   bool is_light_standby = false;
+  // Other sets may have borrowed the drives at some of the listed addresses (M14).
+  bool shares_drives = false;
   // After this time without Controller::record_client_contact(), a standby that clients wait for may take over. Zero is
   // for programs that never call it.
   Duration client_silence_timeout{};

@@ -216,8 +216,9 @@ struct Checkpoint {
   uint32_t feature_flags = 0;  // Stored in the slot's header. No flag is ever cleared.
   uint32_t controller_rank = 0;
   bool hears_no_client = false;  // A standby that clients wait for may take over (M16).
-  // No client has been admitted since a controller that could serve, so a successor waits for late members too.
+  // No outage has lasted for `spare_timeout`, so a successor waits for late members.
   bool awaits_late_members = false;
+  uint64_t refuted_term = 0;  // No takeover of this term or a lower one may succeed this checkpoint (M4).
 
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.id);
@@ -242,6 +243,7 @@ struct Checkpoint {
     archive.visit_required(20, self.previous_disks);
     archive.visit_ignorable(21, self.controller_rank, self.hears_no_client);
     archive.visit_ignorable(22, self.awaits_late_members);
+    archive.visit_required(23, self.refuted_term);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();

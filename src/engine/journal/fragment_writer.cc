@@ -29,8 +29,10 @@ bool can_slice(const FragmentHeader& header, size_t block_count, uint32_t width)
 
 MemberIo make_fragment_write(const KeyedHash& hash, const FragmentHeader& header, std::span<const Block> payload,
                              const FragmentPlacement& placement) {
-  MemberIo io{
-      .operation = DiskOperation::kWrite, .force_unit_access = true, .lends_blocks = true, .offset = placement.offset};
+  MemberIo io{.operation = DiskOperation::kWrite,
+              .force_unit_access = true,
+              .offset = placement.offset,
+              .retain_buffers = retain_blocks};
   io.add_block(encode_fragment_header(hash, header, placement.disk_uuid, placement.offset));
   for (const Block& block : payload) io.add_block(block);
   if (placement.entry_offset) {

@@ -97,6 +97,8 @@ bool Destager::try_reserve_intent(uint64_t block_count) {
 
 // The space comes before the rows: a batch that waited for it would keep a catch-up from freeing it (R2).
 bool Destager::try_start_batch(TimePoint now) {
+  // Its reads would fail (K2), and their retries would take the threads from the load of the checksum log.
+  if (array_.checksums.exists() && array_.checksums.is_loading()) return false;
   const bool is_compaction = !try_reserve_intent(reserved_block_count_);
   if (is_compaction && (is_resolving_ || !can_compact_intents())) return false;
   const size_t row_count = is_compaction ? count_additional_rows().value_or(0) : max_row_count_;

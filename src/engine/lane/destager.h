@@ -56,6 +56,16 @@ class Destager {
     std::vector<std::multiset<uint64_t>::iterator> unpinned_rows;
   };
 
+  // Rejournals the batch's held rows.
+  struct HeldIntent {
+    size_t count_entries() const { return batch->updates.size() + witnessed_rows.size(); }
+    size_t count_blocks() const;
+    bool fits_record(const Layout& layout) const;
+
+    std::shared_ptr<Batch> batch;
+    std::vector<WitnessedRow> witnessed_rows;  // Undetermined ones, which include those of the batch.
+  };
+
   bool is_urgent() const;
   size_t get_max_batch_count() const;
   TimePoint get_due_time() const;
@@ -95,6 +105,8 @@ class Destager {
   void collect_held_rows(const Batch& batch, std::set<uint64_t>& rows) const;
   Task<> run_held_row_pass();
   Task<> rejournal_held_rows();
+  WitnessedRow* find_undetermined_row(uint64_t row);
+  std::vector<HeldIntent> pack_held_rows(std::span<const uint64_t> rows);
   void add_unpinned_rows(Batch& batch);
 
   Array& array_;
@@ -120,8 +132,8 @@ class Destager {
   std::list<std::span<const uint64_t>> running_batch_rows_;
   Rejournaler rejournaler_{context_, cache_, write_queue_};
   std::vector<WitnessedRow> undetermined_rows_;  // In row order.
-  // The two writers of intents with undetermined rows exclude each other, so a solved row is never journaled again.
-  bool is_compacting_ = false;    // A batch does so, and reads `undetermined_rows_` on another thread.
+  // The writers of intents with undetermined rows exclude each other, so a solved row is never journaled again.
+  bool is_compacting_ = false;    // A batch or a pass over the held rows does so.
   bool is_resolving_ = false;     // resolve_undetermined_rows() does so, or waits for that batch.
   bool is_blocked_ = false;       // The lane counts in blocked_lane_count.
   bool is_rejournaling_ = false;  // run_held_row_pass() is running.

@@ -25,13 +25,6 @@ bool has_invalid_held_block(const Array& array, const RowUpdate& update) {
          std::ranges::any_of(update.blocks, [&](const auto& content) { return invalid.contains(content.position); });
 }
 
-// The payload of the rows in a rejournaled intent: their changed data blocks and their witnesses.
-size_t count_payload_blocks(std::span<const WitnessedRow> rows) {
-  size_t block_count = divide_rounding_up(rows.size() * kMaxWitnessedParityCount, kBlockWitnessCount);
-  for (const WitnessedRow& row : rows) block_count += row.changed.get_count();
-  return block_count;
-}
-
 // A parity that was wrong before the crash never matches its witness. Only the checksums tell that from a wrong data
 // block, for which the row would need the parity's member (W4).
 Task<std::vector<std::optional<RecoveredRow>>> recover_undetermined_rows(Array& array, Channels& channels,

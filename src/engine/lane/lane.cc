@@ -157,7 +157,7 @@ Channels& Lane::choose_foreground_channels(size_t cost) {
   return *foreground_channels_[read_balancer_->choose_thread(thread_index_, scope_entry_.get_user_count())];
 }
 
-Task<Status> Lane::read_blocks(std::span<const uint64_t> addresses, BlockConsumer consumer, TimePoint deadline,
+Task<Status> Lane::read_blocks(std::span<const uint64_t> addresses, BlockConsumer consumer, RequestDeadline deadline,
                                bool is_rewritten) {
   const Layout& layout = context_.layout;
   CacheMisses misses;
@@ -218,12 +218,13 @@ bool Lane::needs_destage_check(const DirtyAccount& account) const {
                                                        context_.options.max_dirty_bytes / kUndestageableBudgetDivisor;
 }
 
-Task<Status> Lane::check_destage(std::span<const BlockWrite> writes, TimePoint deadline) {
+Task<Status> Lane::check_destage(std::span<const BlockWrite> writes, RequestDeadline deadline) {
   for (bool is_blocked = false;; is_blocked = true) {
     const Result<std::vector<uint64_t>> addresses = co_await find_undestageable_writes(writes, deadline, is_blocked);
     if (!addresses.ok()) co_return addresses.status();
     if (addresses->empty() || try_admit_undestageable_writes(*addresses)) co_return Status{};
     const TimePoint now = get_time();
+    deadline.add_blockage(now);
     const Duration delay =
         std::min(get_rejournal_interval(context_.options), array_.sessions.get_wake_time(deadline, now) - now);
     if (array_.sessions.is_failing_fast() || array_.sessions.try_expire_request(deadline, now, /*is_blocked=*/true) ||
@@ -237,7 +238,7 @@ Task<Status> Lane::check_destage(std::span<const BlockWrite> writes, TimePoint d
 }
 
 Task<Result<std::vector<uint64_t>>> Lane::find_undestageable_writes(std::span<const BlockWrite> writes,
-                                                                    TimePoint deadline, bool is_blocked) {
+                                                                    RequestDeadline deadline, bool is_blocked) {
   const Layout& layout = context_.layout;
   std::map<uint64_t, BitMask> added_positions;  // By row.
   for (const BlockWrite& write : writes) {
@@ -342,7 +343,7 @@ bool Lane::is_block_known_zero(uint64_t address) const {
          !array_.validity.has_mark(member, RowMark::kUnproven, row);
 }
 
-Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, TimePoint deadline) {
+Task<Result<Block>> Lane::read_bad_block(uint64_t address, bool is_stored, RequestDeadline deadline) {
   const auto [row, position] = context_.layout.locate_block(address);
   const uint32_t member = context_.layout.get_member(row, position);
   const SessionId session_id = array_.sessions.get_session_id(member);

@@ -51,14 +51,14 @@ class Lane {
 
   // With `is_rewritten`, blocks without a keyed entry are compared with their parity (K9). The error is kDataLoss only
   // if every failure is a bad block.
-  Task<Status> read_blocks(std::span<const uint64_t> addresses, BlockConsumer consumer, TimePoint deadline,
+  Task<Status> read_blocks(std::span<const uint64_t> addresses, BlockConsumer consumer, RequestDeadline deadline,
                            bool is_rewritten = false);
   // Whether a write of this account has to pass check_destage() before it is queued. That bounds the undestageable
   // blocks, and costs no read in a set without them.
   bool needs_destage_check(const DirtyAccount& account) const;
   // Reads what the destage of `writes` would read. Blocks of damaged rows pass while the lane's undestageable blocks
   // fit one compaction record (J15), and otherwise fail like a read.
-  Task<Status> check_destage(std::span<const BlockWrite> writes, TimePoint deadline);
+  Task<Status> check_destage(std::span<const BlockWrite> writes, RequestDeadline deadline);
   // Whether a block that a read compares with its parity is verified now, even if it has no entry.
   bool can_verify_blocks() const;
   // Whether the block is poison, or a placeholder of an earlier release.
@@ -81,7 +81,7 @@ class Lane {
   }
   Channels& get_channels() const { return channels_; }
   // The value of a bad block: as its member stores it, or as the other members decode it.
-  Task<Result<Block>> read_bad_block(uint64_t address, bool is_stored, TimePoint deadline);
+  Task<Result<Block>> read_bad_block(uint64_t address, bool is_stored, RequestDeadline deadline);
   Task<bool> rewrite_rows(std::vector<RowUpdate> updates) { return destager_.rewrite_rows(std::move(updates)); }
   // For requests that start on this executor.
   SharedEntry& get_scope_entry() { return scope_entry_; }
@@ -101,8 +101,8 @@ class Lane {
   bool is_surplus_read(size_t block_count, size_t cost) const;
   Channels& choose_foreground_channels(size_t cost);
   // The addresses among `writes` that would add undestageable blocks. Fails like a read in an outage.
-  Task<Result<std::vector<uint64_t>>> find_undestageable_writes(std::span<const BlockWrite> writes, TimePoint deadline,
-                                                                bool is_blocked);
+  Task<Result<std::vector<uint64_t>>> find_undestageable_writes(std::span<const BlockWrite> writes,
+                                                                RequestDeadline deadline, bool is_blocked);
   bool try_admit_undestageable_writes(std::span<const uint64_t> addresses);
   Task<bool> copy_records(Journal& journal, const RecoveredJournal& recovered);
 

@@ -90,7 +90,8 @@ RecordContent encode_rows(uint64_t data_sequence, std::span<const RowUpdate> row
       }
     }
     if (update.is_rejournaled) row.parities.insert(kDataBit);
-    if (undetermined_rows.empty() || undetermined_rows.front().update.row != update.row) continue;
+    if (update.is_rejournaled || undetermined_rows.empty() || undetermined_rows.front().update.row != update.row)
+      continue;
     undetermined_rows = undetermined_rows.subspan(1);
     row.parities.insert(kDataBit);
     for (const uint32_t position : row.data_positions)
@@ -165,6 +166,12 @@ bool is_full_row(const RowUpdate& update, const Layout& layout) {
   return update.blocks.size() == layout.get_member_count();
 }
 
+size_t count_payload_blocks(std::span<const WitnessedRow> rows) {
+  size_t block_count = divide_rounding_up(rows.size() * kMaxWitnessedParityCount, kBlockWitnessCount);
+  for (const WitnessedRow& row : rows) block_count += row.changed.get_count();
+  return block_count;
+}
+
 RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
                             std::span<const ParityWitness> witnesses, std::span<const WitnessedRow> undetermined_rows) {
   if (undetermined_rows.empty()) return encode_rows(data_sequence, rows, layout, witnesses, {});
@@ -178,7 +185,7 @@ RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> r
     }
   };
   for (const WitnessedRow& row : undetermined_rows) {
-    merge_rows_before(row.update.row);
+    merge_rows_before(row.update.row + 1);
     merged_rows.push_back(row.update);
     for (const uint32_t position : row.update.witnessed_parities)
       merged_witnesses.push_back(row.witnesses[position - layout.data_count]);

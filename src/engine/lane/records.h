@@ -56,8 +56,10 @@ struct Intent {
   bool is_rewrite = false;               // See encode_rewrite_intent().
 };
 
-// `undetermined_rows` are other rows, in row order, whose replay waits for a member. The payload has their data blocks,
-// which decoding returns.
+// The payload of undetermined rows in an intent: their changed data blocks and their witnesses.
+size_t count_payload_blocks(std::span<const WitnessedRow> rows);
+// `undetermined_rows` are rows, in row order, whose replay waits for a member. The payload has their data blocks, which
+// decoding returns. Such a row is in `rows` only with the rejournaled blocks of its earlier intents.
 RecordContent encode_intent(uint64_t data_sequence, std::span<const RowUpdate> rows, const Layout& layout,
                             std::span<const ParityWitness> witnesses = {},
                             std::span<const WitnessedRow> undetermined_rows = {});

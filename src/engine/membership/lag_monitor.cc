@@ -58,7 +58,9 @@ Duration LagMonitor::get_disk_wait(uint32_t slot, const Sample& start) const {
 bool LagMonitor::is_stalled(uint32_t slot, TimePoint now) const {
   const Duration lag = get_lag(slot, now);
   if (lag <= context_.timeouts.urgent_eviction_lag) return false;
-  if (is_stalled_since(slot, find_sample(now - context_.timeouts.urgent_eviction_lag / 2), now)) return true;
+  // A lag that has built up slowly comes from a deep queue, in which a short time without an answer is usual.
+  const TimePoint max_start_time = now - lag / 2;
+  if (is_stalled_since(slot, find_sample(max_start_time), now)) return true;
   // A large round in flight bounds the disk's rate only over its whole duration.
   const SlotStatistics& statistics = sessions_.get_statistics(slot);
   const uint64_t answered_bytes = statistics.answered_home_bytes;
@@ -66,8 +68,7 @@ bool LagMonitor::is_stalled(uint32_t slot, TimePoint now) const {
     return sample.slots[slot].answered_bytes != answered_bytes || sample.time < now - lag;
   });
   return statistics.submitted_home_bytes != answered_bytes && round_start != samples_.begin() &&
-         std::prev(round_start)->time < now - context_.timeouts.urgent_eviction_lag / 2 &&
-         is_stalled_since(slot, *std::prev(round_start), now);
+         std::prev(round_start)->time < max_start_time && is_stalled_since(slot, *std::prev(round_start), now);
 }
 
 bool LagMonitor::is_stalled_since(uint32_t slot, const Sample& sample, TimePoint now) const {

@@ -135,7 +135,13 @@ Task<> MemberConnector::wait_before_retry(Search& search, std::optional<Duration
     search.retry_delay = std::min(std::max(2 * search.retry_delay, minimum),
                                   session_duration ? timeouts.max_flapping_delay : timeouts.max_reconnect_delay);
   }
-  const TimePoint retry_time = std::max(get_time() + search.retry_delay, eviction_end_times_[search.slot]);
+  // One attempt shortly precedes the spare timeout, so that the backoff gives up no disk that works again (S2).
+  const Duration last_attempt_delay = context_.options.spare_timeout - timeouts.max_reconnect_delay -
+                                      table_.slots[search.slot].absence_timer.get_absence();
+  const Duration delay = last_attempt_delay > timeouts.min_reconnect_delay
+                             ? std::min(search.retry_delay, last_attempt_delay)
+                             : search.retry_delay;
+  const TimePoint retry_time = std::max(get_time() + delay, eviction_end_times_[search.slot]);
   co_await context_.scope.wait_until(
       sessions_.changed, [&] { return is_void(search); },
       std::min(retry_time, get_time() + timeouts.max_reconnect_delay));

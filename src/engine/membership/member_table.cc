@@ -76,32 +76,45 @@ bool MemberTable::has_higher_promise(const Superblock& superblock) const {
 // A takeover makes all its reservations before its first promise. A member that confirms a checkpoint built after that
 // promise has been reserved by this controller since, and rejects the takeover's writes. It has no promise of the
 // takeover either, or its session would have needed this proof first. With p + 1 such members, the takeover has failed
-// (M5). Short of a commit, p + 2 are required, because one disk may have been rolled back unnoticed.
+// (M5), unless one of them has lost its promise unnoticed. Without a further member, the takeover is therefore recorded
+// as refuted. Its first commit and this controller's next one share two disks, so one of the two controllers stops.
 Task<> MemberTable::examine_promise(const Superblock& superblock) {
   if (!has_higher_promise(superblock) || superblock.checkpoint.id.term > context.term) co_return;
+  bool has_takeover_failed = co_await try_confirm_checkpoint();
+  if (has_takeover_failed && layout.data_count == layout.parity_count + 2) {
+    state.refuted_term = std::max(state.refuted_term, superblock.promised_term);
+    has_takeover_failed = co_await try_confirm_checkpoint();
+  }
+  examined_promises_[superblock.disk_uuid] = {superblock.promised_term, superblock.promise_nonce, has_takeover_failed};
+}
+
+Task<bool> MemberTable::try_confirm_checkpoint() {
   const uint64_t sequence = checkpointer.request_checkpoint(Urgency::kNow);
   const TimePoint start_time = get_time();
   const Timeouts& timeouts = context.timeouts;
-  const auto has_takeover_failed = [&] {
+  const auto is_confirmed = [&] {
     uint32_t confirmation_count = 0;
     for (const uint32_t member : layout.get_all_members())
       confirmation_count += checkpointer.is_settled(member, sessions.get_session_id(member), sequence) ? 1 : 0;
     // With p members unreachable, the disk with the promise is the one that a commit lacks.
     return checkpointer.is_committed(sequence) ||
-           confirmation_count >= std::max(layout.data_count - 1, layout.parity_count + 2);
+           confirmation_count >= std::max(layout.data_count - 1, layout.parity_count + 1);
   };
-  while (!has_takeover_failed()) {
+  while (!is_confirmed()) {
     // The takeover's reservations have ended the other sessions too.
     const Duration timeout =
         sessions.has_quorum() ? timeouts.first_checkpoint_timeout : timeouts.takeover_reconnect_timeout;
     if (get_time() - start_time >= timeout) break;
     if (!co_await context.scope.sleep_for(timeouts.min_reconnect_delay)) break;
   }
-  examined_promises_[superblock.disk_uuid] = {superblock.promised_term, superblock.promise_nonce,
-                                              has_takeover_failed()};
+  co_return is_confirmed();
 }
 
 Status MemberTable::check_term(const Superblock& superblock) {
+  if (superblock.checkpoint.id.term < context.term && superblock.checkpoint.refuted_term >= context.term &&
+      is_of_this_set(superblock) && !checkpointer.is_committed(kFirstSequence)) {
+    context.scope.stop();
+  }
   if (has_higher_promise(superblock)) {
     const ExaminedPromise& promise = examined_promises_[superblock.disk_uuid];
     const bool has_successor = superblock.checkpoint.id.term > context.term;

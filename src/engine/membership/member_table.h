@@ -143,6 +143,8 @@ class MemberTable {
   };
 
   bool has_higher_promise(const Superblock& superblock) const;
+  // Returns whether a new checkpoint is committed, or confirmed by k - 1 and at least p + 1 members.
+  Task<bool> try_confirm_checkpoint();
   void publish_out_of_sync_members();
   std::optional<uint32_t> find_vacant_slot() const;
   std::optional<uint32_t> find_redundant_mirror(uint32_t member) const;

@@ -206,6 +206,10 @@ Checkpoint Membership::build_checkpoint() {
   }
   if (lost_members.get_count() <= context_.layout.parity_count && !is_recovery_blocked_) serving_time_ = get_time();
   state.can_serve = get_time() - serving_time_ < context_.options.lease_duration;
+  // The disks of a server that shuts down may stop before the controller, so only a longer outage counts as known.
+  if (is_in_service_ && !sessions_.awaits_late_members && !sessions_.has_excess_loss())
+    known_outage_time_ = get_time() + context_.options.spare_timeout;
+  state.awaits_late_members = sessions_.awaits_late_members || get_time() < known_outage_time_;
   state.journals = table_.journals.get_states();
   state.journal_region = table_.journals.get_region_state();
   for (uint32_t slot = 0; slot < state.slots.size(); ++slot) {

@@ -101,10 +101,11 @@ class Membership {
 
   std::vector<MemberRecord> built_slots_ = table_.state.slots;  // Of the last build_checkpoint().
   Checkpoint committed_;
-  std::vector<SwitchRecord> unreported_copies_;  // The set may still need their sources.
-  uint64_t committed_sequence_ = 0;              // Of this term.
-  std::optional<TimePoint> quorum_time_;         // Since when k members are connected.
-  TimePoint serving_time_;                       // When the controller was last able to serve.
+  std::vector<SwitchRecord> unreported_copies_;     // The set may still need their sources.
+  uint64_t committed_sequence_ = 0;                 // Of this term.
+  std::optional<TimePoint> quorum_time_;            // Since when k members are connected.
+  TimePoint serving_time_;                          // When the controller was last able to serve.
+  TimePoint known_outage_time_ = TimePoint::min();  // From then on, a successor waits for no late member.
   std::function<bool()> is_journal_half_full_;
   bool is_in_service_ = false;
   bool is_recovery_blocked_ = false;

@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace ecvol {
-namespace {
-
-constexpr uint64_t kMinBaselineSampleCount = 16;
-
-}  // namespace
 
 void LatencyMonitor::end_interval(const TenantLatencies& totals) {
   interval_ = totals;

@@ -22,6 +22,7 @@ class LatencyMonitor {
   // The baseline is this quantile. A p99 of a short interval mostly shows stalls that the rebuild did not cause, and
   // windows that are always in flight raise all quantiles by about the same factor (journal/pacer.md).
   static constexpr double kBaselineQuantile = 0.9;
+  static constexpr uint64_t kMinBaselineSampleCount = 16;
 
   // `totals` count from any fixed time. The other methods describe the requests between the last two calls.
   void end_interval(const TenantLatencies& totals);

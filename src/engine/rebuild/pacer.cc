@@ -25,13 +25,8 @@ constexpr int kBaselinePeriodFactor = 60;
 // Windows may start this much earlier than their turn under the cap, which makes up for late timers.
 constexpr Duration kMaxCapCredit = 1ms;
 
-// One window is on the disks while the other is decoded.
-constexpr size_t kWindowsPerWorker = 2;
-// With local drives, each step of a window waits for the destage work of its thread, which would often find no window
-// to decode.
-constexpr size_t kLocalWindowsPerWorker = 6;
-// A local drive takes 40 us for this, during which the tenants' requests wait. Smaller windows cost more CPU time.
-constexpr uint64_t kMaxLocalWindowSize = 256 * kKiB;
+// Each step of a window waits for the other work on its thread's CPU, which would often find no window to decode.
+constexpr size_t kWindowsPerWorker = 4;
 // The walker sizes a write of zeros by its duration. This many may be in flight, or as many as windows of the largest
 // size.
 constexpr uint64_t kMinZeroWindowCount = 4;
@@ -46,11 +41,13 @@ constexpr uint64_t kDeferredWindowDivisor = 8;
 // The windows' queueing delay is at most the lease divided by this, and a quarter of that unless a guaranteed rate
 // needs more. The lease is renewed five times in its duration.
 constexpr int kMaxDelayDivisor = 10;
-// The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants', and twice
-// as many on a set without redundancy.
+// The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants'. It gets twice as many on a
+// set without redundancy, and during a backlog, which suspends the share for the other half of the time.
 constexpr double kShareRatio = 0.5;
 // Backlogs suspend that share for at most this many I/O timeouts more than it has been in force.
 constexpr int kShareSuspensionTimeoutCount = 8;
+// A destage that has been behind for this long without any window would not catch up in a suspension either.
+constexpr Duration kMinSaturationDuration = 2s;
 // The tenants' latency may rise to this multiple of its baseline. By Little's law, tenants that saturate the set then
 // leave a third of the scarce resource to the rebuild.
 constexpr double kBaselineFactor = 1.5;
@@ -59,6 +56,9 @@ constexpr double kMaxShareAboveBaseline = 1 - LatencyMonitor::kBaselineQuantile;
 constexpr double kTailFactor = 2.5;
 constexpr double kMaxTailShare = 0.02;
 constexpr double kMaxShareAboveGoal = 0.01;
+// The goal is for the latency that a client sees. The controller measures about this fraction of it, without the time
+// in the sockets.
+constexpr double kMeasuredLatencyFraction = 0.75;
 constexpr int kToleranceWithoutRedundancy = 4;
 // The requests that an interval needs for a full step of the limit. A few slow requests show that the p99 misses its
 // target, but fewer than 100 fast ones do not show that it meets it.
@@ -92,12 +92,11 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
 }
 
 uint64_t Pacer::get_max_window_size() const {
-  const uint64_t size = context_.options.rebuild_window_size;
-  return are_members_local_ ? std::min(size, kMaxLocalWindowSize) : size;
+  return std::min(context_.options.rebuild_window_size, max_read_size_);
 }
 
 size_t Pacer::get_max_window_count() const {
-  return worker_count_ * (are_members_local_ ? kLocalWindowsPerWorker : kWindowsPerWorker);
+  return worker_count_ * kWindowsPerWorker;
 }
 
 uint64_t Pacer::get_window_row_count(bool is_deferred) const {
@@ -243,12 +242,15 @@ Task<> Pacer::run() {
   // The inputs include the controller's earlier terms, whose latencies are no baseline.
   end_interval();
   request_time_ = TimePoint::min();
+  TimePoint unsaturated_time = get_time();  // When windows last ran, or the destage was not behind.
   while (!context_.scope.is_stopped()) {
     if (!has_windows()) {
       const bool is_started =
           co_await context_.scope.wait_until(started_, [this] { return has_windows(); }, get_time() + kIdleInterval);
       if (end_interval().completed_bytes == 0) monitor_.add_to_baseline();
       if (!is_started) restart_search();
+      if (!is_destage_behind_) unsaturated_time = get_time();
+      if (is_started && get_time() >= unsaturated_time + kMinSaturationDuration) enforce_share();
       baseline_due_time_ = std::max(baseline_due_time_, get_time() + kIdleInterval);
       continue;
     }
@@ -259,6 +261,7 @@ Task<> Pacer::run() {
     const bool is_smallest = in_flight_limit_ == kBlockSize && !is_slow_start_;
     const bool is_due = monitor_.get_request_count() != 0 && interval.was_limited && get_time() >= baseline_due_time_;
     if (is_smallest || is_due) co_await measure_baselines();
+    unsaturated_time = get_time();
   }
 }
 
@@ -293,7 +296,7 @@ Pacer::Interval Pacer::end_interval() {
   is_destage_behind_ = inputs.is_destage_behind;
   is_checksum_log_nearly_full_ = inputs.is_checksum_log_nearly_full;
   has_redundancy_ = inputs.has_redundancy;
-  are_members_local_ = inputs.are_members_local;
+  max_read_size_ = inputs.max_read_size;
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
   survivors_ = inputs.survivors;
   // A slot's count starts again when it gets another disk.
@@ -314,6 +317,12 @@ Task<> Pacer::measure_baselines() {
   co_await context_.scope.wait_until(changed_, [this] { return in_flight_bytes_ <= kBlockSize; });
   end_interval();
   co_await wait_for_samples(kMinInterval);
+  // With too few requests, a stale baseline would last for another period.
+  while (has_tenants() && !is_load_paused() && get_time() < interval_.start_time + 2 * kMaxSampleWait &&
+         request_count_ < interval_start_request_count_ + LatencyMonitor::kMinBaselineSampleCount) {
+    co_await sleep_for(kMinInterval);
+    observe_requests();
+  }
   const Interval interval = end_interval();
   monitor_.add_to_baseline();
   // The search has been restarted meanwhile.
@@ -333,7 +342,8 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
   // By how much the share of slow requests exceeds what the targets, multiplied by `scale`, allow.
   const auto get_excess_share = [&](double scale) {
     const double factor = kBaselineFactor * tolerance * scale;
-    return std::min(monitor_.get_share_above(std::chrono::duration_cast<Duration>(goal * scale)) - kMaxShareAboveGoal,
+    const auto measured_goal = std::chrono::duration_cast<Duration>(goal * kMeasuredLatencyFraction * scale);
+    return std::min(monitor_.get_share_above(measured_goal) - kMaxShareAboveGoal,
                     std::max(monitor_.get_share_above_baseline(factor) - kMaxShareAboveBaseline,
                              monitor_.get_share_above_baseline(factor * kTailFactor) - kMaxTailShare));
   };
@@ -373,15 +383,29 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
   return {weight_factor(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor), nullptr};
 }
 
-bool Pacer::is_share_suspended() const {
-  return ((is_destage_behind_ && has_redundancy_) || is_checksum_log_nearly_full_) && !is_share_enforced_;
+bool Pacer::has_backlog() const {
+  return (is_destage_behind_ && has_redundancy_) || is_checksum_log_nearly_full_;
+}
+
+double Pacer::get_share_ratio() const {
+  if (is_share_suspended()) return 0;
+  return kShareRatio * (has_redundancy_ && !has_backlog() ? 1 : 2);
+}
+
+Duration Pacer::get_max_share_deficit() const {
+  return kShareSuspensionTimeoutCount * context_.options.io_timeout;
+}
+
+void Pacer::enforce_share() {
+  share_deficit_ = get_max_share_deficit();
+  is_share_enforced_ = true;
 }
 
 // Backlogs that last for most of the time are due to the load alone, which must not stop a rebuild (R5).
 void Pacer::update_share_deficit(Duration elapsed) {
-  const Duration max_deficit = kShareSuspensionTimeoutCount * context_.options.io_timeout;
-  share_deficit_ = std::clamp(share_deficit_ + (is_share_suspended() ? elapsed : -elapsed), Duration(), max_deficit);
-  is_share_enforced_ = is_share_enforced_ ? share_deficit_ != Duration() : share_deficit_ == max_deficit;
+  share_deficit_ = std::max(share_deficit_ + (is_share_suspended() ? elapsed : -elapsed), Duration());
+  if (share_deficit_ == Duration()) is_share_enforced_ = false;
+  if (share_deficit_ >= get_max_share_deficit()) enforce_share();
 }
 
 // By Little's law, the windows have the same share of a disk's queue as of its traffic.
@@ -409,7 +433,7 @@ void Pacer::adapt_limit(const Interval& interval) {
   for (size_t slot = 0; slot < recent_slot_bytes_.size(); ++slot)
     recent_slot_bytes_[slot] =
         recent_slot_bytes_[slot] * kRecentWeight + static_cast<double>(interval.slot_bytes[slot]);
-  if (are_members_local_ && has_tenants() && !is_load_paused()) {
+  if (has_tenants() && !is_load_paused()) {
     read_spacer_.add_interval(interval.completed_bytes, get_time() - interval.start_time);
   } else {
     read_spacer_.reset_rate();
@@ -457,9 +481,8 @@ void Pacer::adapt_limit(const Interval& interval) {
   const double floor_bytes = is_checksum_log_nearly_full_
                                  ? 0
                                  : static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
-  const double share_ratio = interval.has_only_scrub || is_share_suspended() ? 0 : kShareRatio;
   const double share_bytes =
-      recent_tenant_bytes_ * share_ratio * (has_redundancy_ ? 1 : 2) / (context_.layout.data_count + 1);
+      interval.has_only_scrub ? 0 : recent_tenant_bytes_ * get_share_ratio() / (context_.layout.data_count + 1);
   const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;
   const double added_delay_safe_factor = get_delay_factor(max_delay);
   // The tenants' own queues vary by more than `max_delay` in an overload, and a slower rebuild would not shorten them.
@@ -481,6 +504,8 @@ void Pacer::adapt_limit(const Interval& interval) {
   const bool was_tested =
       interval.was_limited || static_cast<double>(4 * interval.max_in_flight_bytes) > previous_limit;
   if (factor < 1 || was_tested) set_in_flight_limit(previous_limit * factor);
+  // The past rate would hold back the windows of a much higher limit.
+  if (in_flight_limit_ > kFastIncreaseFactor * previous_limit) read_spacer_.reset_rate();
   if (interval.was_capped && (limit == nullptr || !interval.was_limited)) {
     limit_ = "cap";
   } else if (factor > 1 && in_flight_limit_ == previous_limit) {

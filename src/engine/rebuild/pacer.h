@@ -49,7 +49,7 @@ struct PacerInputs {
   bool is_checksum_log_nearly_full = false;
   bool is_destage_behind = false;
   bool has_redundancy = true;
-  bool are_members_local = false;
+  uint64_t max_read_size = kMaxDiskTransferSize;  // Of one member in a window.
 };
 
 // Belongs to the control thread, except for get_limit().
@@ -145,7 +145,12 @@ class Pacer {
   // Reads the inputs, and starts the next interval.
   Interval end_interval();
   Task<> measure_baselines();
-  bool is_share_suspended() const;
+  bool has_backlog() const;
+  bool is_share_suspended() const { return has_backlog() && !is_share_enforced_; }
+  // The guaranteed bytes of disk traffic for each byte of the tenants'.
+  double get_share_ratio() const;
+  Duration get_max_share_deficit() const;
+  void enforce_share();
   void update_share_deficit(Duration elapsed);
   // The part of a window's duration for which the windows' own bytes occupy the disks.
   Duration estimate_own_delay(const Interval& interval) const;
@@ -191,8 +196,8 @@ class Pacer {
   double recent_tenant_bytes_ = 0;
   TimePoint restoration_time_ = TimePoint::min();
   Duration share_deficit_{};  // By how much the share has been suspended for longer than it has been in force.
+  uint64_t max_read_size_ = kMaxDiskTransferSize;
   bool has_redundancy_ = true;
-  bool are_members_local_ = false;
   bool are_requests_overdue_ = false;
   bool is_checksum_log_nearly_full_ = false;
   bool is_destage_behind_ = false;

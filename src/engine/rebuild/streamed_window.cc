@@ -4,6 +4,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/idle_work_queue.h"
 #include "engine/array/row_reader.h"
 
 namespace ecvol {
@@ -32,7 +33,7 @@ StreamedWindow::StreamedWindow(Array& array, Channels& channels, RowRange rows, 
       targets_(std::move(targets)),
       spare_buffers_(std::move(spare_buffers)),
       buffer_(spare_buffers_->take_buffer(0)),
-      is_row_wrong_(rows.get_count()) {}
+      is_row_wrong_(rows.get_count(), false) {}
 
 // `published` are the row's positions in the overlay.
 bool StreamedWindow::is_row_eligible(uint64_t row, BitMask published) const {
@@ -136,7 +137,7 @@ Task<WindowResult> StreamedWindow::write_targets() {
   const std::vector<uint64_t> rows = list_rows(/*is_wrong=*/false);
   std::vector<Task<bool>> writes;
   for (size_t index = 0; index < targets_.size(); ++index) {
-    MemberIo io{.buffer_owner = shared_from_this()};
+    MemberIo io{.retain_buffers = [this](std::span<const iovec>) { return shared_from_this(); }};
     for (const uint64_t row : rows) io.add_range(layout_.get_row_offset(row), kBlockSize);
     for (const ByteRange& range : io.ranges) {
       const uint64_t offset = index * get_size() + (range.offset - layout_.get_row_offset(rows_.begin));
@@ -262,8 +263,6 @@ void StreamedWindow::copy_part(uint32_t member, uint64_t offset, Bytes part) {
 }
 
 Task<> StreamedWindow::decode_held_parts(DecodeQueue& decode_queue) {
-  co_await decode_queue.start_window();
-  std::array<const LeasedPart*, kMaxMemberCount> current_parts{};
   for (const uint32_t member : sources_) {
     std::ranges::sort(held_parts_[member], {}, &LeasedPart::offset);
     uint64_t end_offset = 0;
@@ -273,28 +272,33 @@ Task<> StreamedWindow::decode_held_parts(DecodeQueue& decode_queue) {
       apply_patches(member, part.offset, part.bytes);
     }
     ECVOL_CHECK(end_offset == get_size(), member, end_offset, get_size());
-    current_parts[member] = held_parts_[member].data();
   }
-  for (uint64_t row = rows_.begin; row < rows_.end;) {
-    if (row != rows_.begin && row % layout_.strip_block_count == 0) co_await decode_queue.yield_if_due();
+  DivisibleJob job(Executor::get_current().get_idle_work_queue(), rows_.get_count(),
+                   [this](size_t begin, size_t end) { decode_held_rows({rows_.begin + begin, rows_.begin + end}); });
+  co_await decode_queue.start_window();
+  while (job.run_next_steps(layout_.strip_block_count)) co_await decode_queue.yield_if_due();
+  decode_queue.finish_window();
+  co_await job.join();
+}
+
+void StreamedWindow::decode_held_rows(RowRange rows) {
+  for (uint64_t row = rows.begin; row < rows.end;) {
     const uint64_t offset = (row - rows_.begin) * kBlockSize;
-    uint64_t end_offset = get_size();
+    uint64_t end_row = rows.end;
+    CodewordBuffers inputs{};
     for (const uint32_t member : sources_) {
-      const LeasedPart*& part = current_parts[member];
-      if (offset == part->offset + part->bytes.size()) ++part;
-      end_offset = std::min(end_offset, part->offset + part->bytes.size());
+      const LeasedPart& part =
+          *std::prev(std::ranges::upper_bound(held_parts_[member], offset, {}, &LeasedPart::offset));
+      inputs[layout_.get_position(row, member)] = part.bytes.data() + (offset - part.offset);
+      end_row = std::min(end_row, rows_.begin + (part.offset + part.bytes.size()) / kBlockSize);
     }
-    Piece piece = get_piece(row, rows_.begin + end_offset / kBlockSize);
-    for (const uint32_t member : sources_) {
-      const LeasedPart& part = *current_parts[member];
-      piece.buffers[layout_.get_position(row, member)] = part.bytes.data() + (offset - part.offset);
-    }
+    Piece piece = get_piece(row, end_row);
+    for (const uint32_t position : piece.sources) piece.buffers[position] = inputs[position];
     array_.context.code.compute_positions(piece.rows.get_count() * kBlockSize, piece.sources, piece.buffers, piece.sums,
                                           piece.buffers);
     for (const uint32_t position : piece.checked) check_blocks(piece.rows, position, piece.buffers[position]);
     row = piece.rows.end;
   }
-  decode_queue.finish_window();
 }
 
 }  // namespace ecvol

@@ -6,7 +6,10 @@
 //
 // Bytes from a socket are in the cache when they arrive, and are added to the sums at once. Those of a local drive are
 // in no cache. They stay in the driver's buffers until all sources have answered, and one dot product reads them all.
+// Threads that would otherwise poll help with that.
 #pragma once
+
+#include <absl/container/fixed_array.h>
 
 #include <vector>
 
@@ -27,6 +30,8 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   // Returns false if all rows need the general window: they differ, a source has failed or is late, or each row has a
   // wrong block.
   Task<bool> decode_rows(DecodeQueue& decode_queue);
+  // The alternative to decode_rows() that spares the controller's link. The rows that it cannot check count as wrong.
+  Task<bool> decode_remotely(RemoteDecoders& decoders);
   // The rows with a wrong block, which write_targets() leaves out.
   std::vector<uint64_t> list_wrong_rows() const { return list_rows(/*is_wrong=*/true); }
   Task<WindowResult> write_targets();
@@ -64,6 +69,8 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   void check_sums();
   void copy_part(uint32_t member, uint64_t offset, Bytes part);
   Task<> decode_held_parts(DecodeQueue& decode_queue);
+  // Any thread, and concurrently for different rows.
+  void decode_held_rows(RowRange rows);
   // For a late source that no survivor can replace.
   Duration get_max_wait() const { return 2 * array_.context.timeouts.redundant_read_timeout; }
   uint64_t get_size() const { return rows_.get_count() * kBlockSize; }
@@ -85,7 +92,7 @@ class StreamedWindow : public std::enable_shared_from_this<StreamedWindow> {
   std::vector<Patch> patches_;  // Overlay blocks that replace what the disks return, in offset order.
   std::vector<std::optional<RowChecksums>> checksums_;  // Empty until they are loaded.
   std::vector<HashedBlock> early_blocks_;               // Those that arrived before their checksums.
-  std::vector<bool> is_row_wrong_;
+  absl::FixedArray<bool> is_row_wrong_;                 // Not bits, because several threads set them.
   bool is_abandoned_ = false;
   Notifier answered_;
 };

@@ -43,8 +43,13 @@ Task<WindowResult> WindowWorker::process_fenced_rows(RowLocks::Fence& fence, std
   std::shared_ptr<StreamedWindow> streamed;
   BitMask failed_members;
   if (const RowRange range{rows.front(), rows.back() + 1}; !job.targets.empty() && range.get_count() == rows.size()) {
-    streamed = std::make_shared<StreamedWindow>(array_, channels_, range, job.targets, spare_buffers_);
-    if (co_await streamed->decode_rows(decode_queue_)) {
+    bool is_remote = false;
+    if (remote_decoders_ != nullptr && !job.is_repair) {
+      streamed = std::make_shared<StreamedWindow>(array_, channels_, range, job.targets, spare_buffers_);
+      is_remote = co_await streamed->decode_remotely(*remote_decoders_);
+    }
+    if (!is_remote) streamed = std::make_shared<StreamedWindow>(array_, channels_, range, job.targets, spare_buffers_);
+    if (is_remote || co_await streamed->decode_rows(decode_queue_)) {
       rows = streamed->list_wrong_rows();
     } else {
       failed_members = std::exchange(streamed, nullptr)->get_failed_sources();

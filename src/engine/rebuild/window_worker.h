@@ -14,6 +14,8 @@
 
 namespace ecvol {
 
+class RemoteDecoders;
+
 struct WindowTarget {
   uint32_t slot = 0;
   uint32_t member = 0;
@@ -82,8 +84,10 @@ enum class ThreadRole : uint8_t { kRebuild, kDestage, kForeground };
 // Belongs to the executor of its channels.
 class WindowWorker {
  public:
-  WindowWorker(Array& array, Channels& channels, ThreadRole thread_role)
-      : role(thread_role), array_(array), channels_(channels) {}
+  // `remote_decoders` may be null.
+  WindowWorker(Array& array, Channels& channels, ThreadRole thread_role,
+               std::shared_ptr<RemoteDecoders> remote_decoders)
+      : role(thread_role), array_(array), channels_(channels), remote_decoders_(std::move(remote_decoders)) {}
   Executor& get_executor() const { return channels_.get_executor(); }
   // Any thread.
   bool are_members_local() const { return channels_.are_members_local(); }
@@ -101,6 +105,7 @@ class WindowWorker {
 
   Array& array_;
   Channels& channels_;
+  const std::shared_ptr<RemoteDecoders> remote_decoders_;
   DecodeQueue decode_queue_;
   // Shared with the reads that a window has abandoned.
   const std::shared_ptr<SpareBuffers> spare_buffers_ = std::make_shared<SpareBuffers>();

@@ -200,8 +200,7 @@ void Channels::send_request(Request& request) {
   request.operation = request.io.operation;
   request.force_unit_access = request.io.force_unit_access;
   request.prevents_merging = request.is_repeated;
-  request.lends_blocks = request.io.lends_blocks;
-  request.buffer_owner = request.io.buffer_owner ? &request.io.buffer_owner : nullptr;
+  request.retain_buffers = request.io.retain_buffers ? &request.io.retain_buffers : nullptr;
   request.offset = request.io.offset;
   request.length = request.io.length;
   DiskConnection& connection = *channels_[request.slot].connection;

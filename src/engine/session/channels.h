@@ -35,7 +35,6 @@ struct MemberIo {
   bool force_unit_access = false;
   bool counts_media_error = true;  // False if the blocks are known to be damaged.
   bool accepts_leases = false;     // With `consumer`: any part may arrive in `leased_parts` instead.
-  bool lends_blocks = false;       // As in DiskRequest.
   uint64_t offset = 0;
   uint64_t length = 0;
   absl::InlinedVector<iovec, 2> buffers;
@@ -44,7 +43,7 @@ struct MemberIo {
   absl::InlinedVector<ByteRange, 1> ranges;
   ReadConsumer consumer;  // For a read of `length` bytes without buffers. A read that fails may have passed on a part.
   std::vector<LeasedPart> leased_parts{};
-  std::shared_ptr<const void> buffer_owner{};  // As in DiskRequest.
+  BufferRetainer retain_buffers{};  // As in DiskRequest.
 };
 
 // Belongs to one executor. It keeps one connection for each session, so a flush covers the earlier writes of the same

@@ -28,7 +28,7 @@ namespace ecvol {
   COUNTER(zeroed_rows) COUNTER(caught_up_rows) COUNTER(scrubbed_rows) COUNTER(corrupt_rows) COUNTER(undecodable_rows)  \
   COUNTER(allocated_extents) COUNTER(freed_extents) COUNTER(evictions) COUNTER(table_block_reads)                    \
   COUNTER(checksum_log_rows) COUNTER(checksum_log_waits) COUNTER(compaction_records) \
-  COUNTER(merged_regions) COUNTER(rejournaled_blocks) COUNTER(witnessed_rows)                   \
+  COUNTER(merged_regions) COUNTER(remotely_decoded_rows) COUNTER(rejournaled_blocks) COUNTER(witnessed_rows)                   \
   COUNTER(recovered_witnessed_rows) COUNTER(reread_witnessed_rows) COUNTER(unsolved_parities) COUNTER(undetermined_rows)
 // clang-format on
 

@@ -34,6 +34,7 @@ class DiskActivity {
     raise_time(answered_start_time_, start_time);
     raise_time(answer_time_, answer_time);
   }
+  TimePoint get_answer_time() const { return answer_time_.load(); }
   bool has_answered_since(TimePoint time) const { return answer_time_.load() >= time; }
   bool has_answered_request_after(TimePoint start_time) const { return answered_start_time_.load() > start_time; }
   // For a successful request that took longer than an eighth of the absence timeout.

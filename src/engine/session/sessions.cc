@@ -34,16 +34,17 @@ TimePoint Sessions::get_request_deadline(TimePoint now, Duration queue_duration)
   return std::min(deadline, std::max(deadline - queue_duration, min_deadline));
 }
 
-ExpiryInputs Sessions::get_expiry_inputs(TimePoint deadline, TimePoint now, Blockage blockage) const {
-  const TimePoint start_time = deadline - context_.options.io_timeout;
+ExpiryInputs Sessions::get_expiry_inputs(RequestDeadline deadline, TimePoint now, Blockage blockage) const {
+  const TimePoint start_time = deadline.time - context_.options.io_timeout;
   // Sessions that end and restart between two calls would otherwise hide every outage from the request.
   const bool has_lost_quorum = now < quorum_loss_time_.load() + 2 * context_.timeouts.expiry_check_interval;
   if (has_lost_quorum) blockage = Blockage::kPresent;
-  if (lasting_outage_time_.load() > start_time) blockage = std::max(blockage, Blockage::kPast);
+  if (std::max(lasting_outage_time_.load(), deadline.get_blockage_time()) > start_time)
+    blockage = std::max(blockage, Blockage::kPast);
   if (blockage == Blockage::kNone) return {};
   const bool is_reconnecting =
       (has_lost_quorum || has_excess_loss()) && now < get_reconnect_deadline(now) && is_outage_short(now);
-  return {.age = now - start_time - get_pause_before_outage(deadline, now),
+  return {.age = now - start_time - get_pause_before_outage(deadline.time, now),
           .blockage = blockage,
           .is_controller_at_fault = is_reconnecting || is_waiting_for_switch(now)};
 }
@@ -79,11 +80,27 @@ bool Sessions::is_waiting_for_switch(TimePoint now) const {
          (get_lost_members() - BitMask::make_single(switching_member_)).get_count() <= context_.layout.parity_count;
 }
 
+TimePoint Sessions::find_excess_loss_time(TimePoint now) const {
+  const TimePoint min_time = now - context_.options.io_timeout;
+  const BitMask connected_members = get_connected_members();
+  std::vector<TimePoint> loss_times;
+  for (const uint32_t member : get_lost_members()) {
+    loss_times.push_back(connected_members.contains(member)
+                             ? min_time
+                             : std::clamp(slots_[member].activity.get_answer_time(), min_time, now));
+  }
+  std::ranges::sort(loss_times);
+  return loss_times.size() > context_.layout.parity_count ? loss_times[context_.layout.parity_count] : now;
+}
+
 void Sessions::set_outage(bool is_outage) {
   const TimePoint now = get_time();
   outage_start_time_ = is_outage ? std::min(outage_start_time_.load(), now) : kNoDeadline;
   if (is_outage) {
-    if (!is_outage_short(now) && !is_waiting_for_switch(now)) lasting_outage_time_ = now;
+    const TimePoint start_time = std::min(outage_start_time_.load(), find_excess_loss_time(now));
+    if (pause_detector.get_running_duration(start_time, now) >= context_.options.absence_timeout &&
+        !is_waiting_for_switch(now))
+      lasting_outage_time_ = now;
     change_outage_state(OutageState::kNone, OutageState::kWaiting);
   } else {
     outage_state_ = OutageState::kNone;

@@ -14,6 +14,7 @@
 #include "engine/session/disk_activity.h"
 #include "engine/session/expiry_rule.h"
 #include "engine/session/pause_detector.h"
+#include "engine/session/request_deadline.h"
 
 namespace ecvol {
 
@@ -85,17 +86,17 @@ class Sessions {
   }
   // The deadline of a request that starts `now`, after `queue_duration` in the server.
   TimePoint get_request_deadline(TimePoint now, Duration queue_duration) const;
-  // Applies is_request_expired() to a request whose I/O timeout ends at `deadline`. The caller reports what it waits
-  // for in `blockage`, and this adds the outages of the whole set.
-  bool try_expire_request(TimePoint deadline, TimePoint now, Blockage blockage) {
-    if (now < get_expiry_time(deadline) ||
+  // Applies is_request_expired(). The caller reports what it waits for in `blockage`, and this adds the request's
+  // earlier blockages and the outages of the whole set.
+  bool try_expire_request(RequestDeadline deadline, TimePoint now, Blockage blockage) {
+    if (now < get_expiry_time(deadline.time) ||
         !is_request_expired(get_expiry_inputs(deadline, now, blockage), context_.options.io_timeout)) {
       return false;
     }
     change_outage_state(OutageState::kWaiting, OutageState::kFailingFast);
     return true;
   }
-  bool try_expire_request(TimePoint deadline, TimePoint now, bool is_blocked) {
+  bool try_expire_request(RequestDeadline deadline, TimePoint now, bool is_blocked) {
     return try_expire_request(deadline, now, is_blocked ? Blockage::kPresent : Blockage::kNone);
   }
   // Whether no request expires for the switch of `member`, as of the last update_switch_wait(). It needs no executor.
@@ -104,8 +105,9 @@ class Sessions {
   bool is_quorum_awaited() const { return is_switch_awaited_ && !has_quorum(); }
   void update_switch_wait() { is_switch_awaited_ = is_waiting_for_switch(get_time()); }
   // The next time at which try_expire_request() is to be called.
-  TimePoint get_wake_time(TimePoint deadline, TimePoint now) const {
-    return now < get_expiry_time(deadline) ? get_expiry_time(deadline) : now + context_.timeouts.expiry_check_interval;
+  TimePoint get_wake_time(RequestDeadline deadline, TimePoint now) const {
+    const TimePoint expiry_time = get_expiry_time(deadline.time);
+    return now < expiry_time ? expiry_time : now + context_.timeouts.expiry_check_interval;
   }
   // Once a request has expired in an outage, the others that the outage blocks fail at once. They may have been queued
   // behind it where the engine could not see them, and that time counts toward P4's bound.
@@ -129,7 +131,7 @@ class Sessions {
   void record_switch_failure(uint32_t member);
   // Notifier::wait_until() for a request.
   template <typename Predicate, typename BlockedPredicate>
-  Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, TimePoint deadline,
+  Task<bool> wait_for_request(Notifier& notifier, Predicate predicate, RequestDeadline deadline,
                               BlockedPredicate is_blocked) {
     if (is_refusing_waits()) co_return predicate();
     while (!co_await notifier.wait_until(predicate, get_wake_time(deadline, get_time()))) {
@@ -194,7 +196,7 @@ class Sessions {
   };
 
   TimePoint get_expiry_time(TimePoint deadline) const { return deadline - context_.timeouts.outage_margin; }
-  ExpiryInputs get_expiry_inputs(TimePoint deadline, TimePoint now, Blockage blockage) const;
+  ExpiryInputs get_expiry_inputs(RequestDeadline deadline, TimePoint now, Blockage blockage) const;
   // Until this time, the controller may not have connected to the disks that returned during its last pause.
   TimePoint get_reconnect_deadline(TimePoint now) const {
     return pause_detector.get_last_pause_end(now) + context_.options.absence_timeout;
@@ -204,6 +206,8 @@ class Sessions {
     return pause_detector.get_running_duration(std::min(outage_start_time_.load(), now), now) <
            context_.options.absence_timeout;
   }
+  // Since when more than p of the lost members have been silent or out of sync.
+  TimePoint find_excess_loss_time(TimePoint now) const;
   // The time in which the controller was paused during a request, and did not yet know of an outage that outlasts
   // `absence_timeout`.
   Duration get_pause_before_outage(TimePoint deadline, TimePoint now) const;
@@ -223,7 +227,8 @@ class Sessions {
   std::atomic<TimePoint> quorum_loss_time_ = TimePoint::min();
   std::atomic<TimePoint> excess_read_failure_time_ = TimePoint::min();
   std::atomic<TimePoint> outage_start_time_ = kNoDeadline;
-  // The last time in an outage that had lasted for `absence_timeout`. A shorter one is a reconnection.
+  // The last time in an outage that had lasted for `absence_timeout`, including the silence by which it was detected. A
+  // shorter one is a reconnection.
   std::atomic<TimePoint> lasting_outage_time_ = TimePoint::min();
   std::atomic<uint32_t> switching_member_ = 0;
   TimePoint switch_start_time_;  // Belongs to the control thread.

@@ -186,6 +186,23 @@ Status check_single_set(const std::vector<FoundDisk>& disks) {
   return {};
 }
 
+Result<std::string> find_majority_set(const std::vector<FoundDisk>& disks) {
+  std::map<std::string, size_t> disk_counts;
+  std::set<std::string> candidates;
+  for (const size_t index : list_disks_with_checkpoint(disks)) {
+    const Superblock& superblock = *disks[index].superblock;
+    const std::string set_uuid = superblock.set_uuid.to_string();
+    const size_t count = ++disk_counts[set_uuid];
+    if (2 * count > disks.size() || count >= superblock.layout.data_count) candidates.insert(set_uuid);
+  }
+  if (candidates.size() == 1) return *candidates.begin();
+  if (disk_counts.empty()) return "";
+  return make_error(ErrorCode::kUnavailable,
+                    "{} sets are on k or most of the {} listed disks; if this set exists and they all answer, put its "
+                    "current members into `disks`",
+                    candidates.size(), disks.size());
+}
+
 Assembly assemble_set(const std::vector<FoundDisk>& disks, CheckpointId id_limit) {
   return Assembler(disks, id_limit).assemble_members();
 }

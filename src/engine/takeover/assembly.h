@@ -64,6 +64,8 @@ struct Assembly {
 
 // Fails if `disks` hold checkpoints of more than one set.
 Status check_single_set(const std::vector<FoundDisk>& disks);
+// The UUID of the only set that is on k or on more than half of `disks`. It is empty if none holds a set.
+Result<std::string> find_majority_set(const std::vector<FoundDisk>& disks);
 // `disks` are of one set. Considers its newest checkpoint below `id_limit`. Of several current disks of one member, it
 // takes the one at the recorded address, or else none unless they are one drive: a partial copy has the same
 // superblock. For that reason it also takes no drive with another serial number than the recorded one, unless all have

@@ -73,8 +73,11 @@ Task<> ReservedDisks::hold_disk(std::shared_ptr<State> state, size_t index, Disk
     if (superblock.set_uuid == observed.set_uuid && superblock.disk_uuid == observed.disk_uuid) return {};
     return make_error(ErrorCode::kUnavailable, "disk {} changed while it was being reserved", disk.address);
   };
-  Result<ReservedDisk> reserved =
-      co_await reserve_checked_disk(connector, disk.address, options.absence_timeout, check_identity);
+  Result<DiskHandle> reservation = co_await DiskHandle::reserve(connector, disk.address, options.absence_timeout);
+  disk.was_reserved = reservation.ok();
+  Result<ReservedDisk> reserved = reservation.ok()
+                                      ? co_await check_reserved_disk(*std::move(reservation), check_identity)
+                                      : Result<ReservedDisk>(reservation.status());
   disk.error = reserved.ok() ? co_await check_previous_path(connector, *reserved, {}, options.absence_timeout)
                              : reserved.status();
   if (!disk.error.ok()) reserved = disk.error;
@@ -194,7 +197,7 @@ Task<Status> ReservedDisks::write_promises(const Assembly& assembly, uint64_t te
   // The preemptor's quorum could otherwise overlap this one only in disks that lose their writes (P6).
   if (may_have_rival && vote_count <= 2 * layout.parity_count) {
     for (const Disk& disk : state_->disks) {
-      if (absl::IsPermissionDenied(disk.error)) co_return disk.error;
+      if (disk.is_preempted()) co_return disk.error;
     }
   }
   co_return Status{};

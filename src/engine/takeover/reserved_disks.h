@@ -16,9 +16,13 @@ namespace ecvol {
 class ReservedDisks {
  public:
   struct Disk {
+    // A refused reservation shows no rival, because a hung write of a process that has ended causes it too (L2).
+    bool is_preempted() const { return was_reserved && absl::IsPermissionDenied(error); }
+
     std::string address;
     Observation observation;  // From before the reservation.
     Status error;
+    bool was_reserved = false;  // Also if a later step has failed.
     std::optional<ReservedDisk> reserved;
     TimePoint change_time;       // Since then no other controller has written the superblock.
     MetadataErrors errors;       // In the superblock, which the promise repairs.

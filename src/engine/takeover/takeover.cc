@@ -110,12 +110,15 @@ Result<std::string> Standby::select_set() {
   std::vector<FoundDisk> disks;
   disks.reserve(standby_options_.addresses.size());
   for (const std::string& address : standby_options_.addresses) disks.push_back(find_disk(address));
+  const bool are_all_probed = std::ranges::all_of(standby_options_.addresses, [&](const std::string& address) {
+    return observer_.observe_address(address).is_probed;
+  });
+  if (options_.shares_drives) return are_all_probed ? find_majority_set(disks) : "";
   set_conflict_.Update(check_single_set(disks));
   ECVOL_RETURN_IF_ERROR(set_conflict_);
   const auto disk = std::ranges::find_if(
       disks, [](const FoundDisk& found) { return found.superblock != nullptr && found.superblock->has_checkpoint(); });
-  const auto is_probed = [&](const std::string& address) { return observer_.observe_address(address).is_probed; };
-  if (disk == disks.end() || !std::ranges::all_of(standby_options_.addresses, is_probed)) return "";
+  if (disk == disks.end() || !are_all_probed) return "";
   ECVOL_RETURN_IF_ERROR(check_listed_majority(*disk));
   return disk->superblock->set_uuid.to_string();
 }
@@ -595,7 +598,7 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   for (const ReservedDisks::Disk& disk : disks) {
     if (!disk.reserved) continue;
     const Superblock& superblock = disk.reserved->superblock;
-    result.term = std::max(result.term, superblock.promised_term + 1);
+    result.term = std::max({result.term, superblock.promised_term + 1, superblock.checkpoint.refuted_term + 1});
     // The old lease rests on a checkpoint that one of these disks confirmed, before it was last seen to change.
     if (!superblock.checkpoint.is_stopped) {
       const TimePoint change_time = has_spare_member ? disk.change_time : get_time();

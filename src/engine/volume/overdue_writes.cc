@@ -2,9 +2,9 @@
 
 namespace ecvol {
 
-Task<> OverdueWrites::wait_for_write(Sessions& sessions, WriteRequest& request, TimePoint deadline,
+Task<> OverdueWrites::wait_for_write(Sessions& sessions, WriteRequest& request, RequestDeadline deadline,
                                      absl::FunctionRef<bool()> is_blocked) {
-  const auto entry = notifiers_.emplace(deadline, &request.finished);
+  const auto entry = notifiers_.emplace(deadline.time, &request.finished);
   uint64_t ticket = request.finished.get_ticket();
   while (!request.is_finished() && !sessions.try_expire_request(deadline, get_time(), is_blocked())) {
     ticket = request.finished.get_ticket();

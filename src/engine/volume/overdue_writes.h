@@ -14,7 +14,7 @@ namespace ecvol {
 class OverdueWrites {
  public:
   // Returns when `request` has finished or expired.
-  Task<> wait_for_write(Sessions& sessions, WriteRequest& request, TimePoint deadline,
+  Task<> wait_for_write(Sessions& sessions, WriteRequest& request, RequestDeadline deadline,
                         absl::FunctionRef<bool()> is_blocked);
 
  private:

@@ -7,10 +7,17 @@
 
 namespace ecvol {
 
-// Without partial blocks it is committed: `blocks` read as zeros whatever their extents hold. With partial blocks it is
-// only prepared, and commits with the journal record that zeroes those.
+// Of a trim with partial blocks.
+enum class TrimStage : uint8_t {
+  kPrepared,      // It commits with the journal record that zeroes those blocks.
+  kCommitted,     // A takeover could not read them, so they are zeroed when they return.
+  kPartialBlocks  // Only that is left to do, and the whole blocks may have been written again.
+};
+
+// Without partial blocks it is committed: `blocks` read as zeros whatever their extents hold.
 struct StoredTrim {
   bool has_partial_blocks() const { return head_size != 0 || tail_size != 0; }
+  bool is_prepared() const { return has_partial_blocks() && stage == TrimStage::kPrepared; }
   uint64_t get_offset() const { return blocks.begin * kBlockSize - head_size; }
   uint64_t get_length() const { return head_size + blocks.get_count() * kBlockSize + tail_size; }
   VolumeBlockRange get_touched_blocks() const {
@@ -22,6 +29,7 @@ struct StoredTrim {
   uint64_t tail_size = 0;     // The bytes after them.
   // The XOR of the checksum entries that the partial blocks had before the trim.
   std::optional<uint32_t> old_entries{};
+  TrimStage stage = TrimStage::kPrepared;
 };
 
 struct TrimStoreResult {

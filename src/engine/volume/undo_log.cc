@@ -21,7 +21,7 @@ void UndoLog::start_loading() {
   context_.scope.get_tasks().spawn_on(services_.lane.get_executor(), load_keys(shared_from_this()));
 }
 
-Task<Status> UndoLog::wait_until_loaded(TimePoint deadline) {
+Task<Status> UndoLog::wait_until_loaded(RequestDeadline deadline) {
   const auto is_finished = [this] { return is_loaded_ || is_dropped_ || context_.scope.is_stopped(); };
   const auto is_blocked = [this] { return services_.sessions.has_excess_loss(); };
   if (co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked) &&
@@ -48,7 +48,7 @@ Task<> UndoLog::wait_until_unpinned() {
 }
 
 Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64_t> key_count, KeyConsumer consumer,
-                                      TimePoint deadline, KeyBlock* last_block) {
+                                      RequestDeadline deadline, KeyBlock* last_block) {
   const Layout& layout = context_.layout;
   const auto make_damage_error = [&] {
     return make_error(ErrorCode::kDataLoss, "key block {} of extent {} of the snapshot's undo log {} is unreadable",
@@ -205,7 +205,7 @@ Task<> UndoLog::allocate_extent([[maybe_unused]] std::shared_ptr<UndoLog> self, 
   changed_.notify_all();
 }
 
-Task<Status> UndoLog::wait_for_extent(TimePoint deadline, std::function<bool()> is_blocked) {
+Task<Status> UndoLog::wait_for_extent(RequestDeadline deadline, std::function<bool()> is_blocked) {
   Sessions& sessions = services_.sessions;
   if (!is_allocating_) context_.scope.get_tasks().spawn(allocate_extent(shared_from_this(), /*may_expire=*/true));
   const auto is_finished = [this] { return !is_allocating_ || is_sealed_; };
@@ -218,7 +218,7 @@ Task<Status> UndoLog::wait_for_extent(TimePoint deadline, std::function<bool()> 
   co_return can_continue ? Status() : context_.make_wait_error("the allocation of an extent");
 }
 
-Task<Status> UndoLog::update_index(TimePoint deadline) {
+Task<Status> UndoLog::update_index(RequestDeadline deadline) {
   if (!is_loaded_) ECVOL_CO_RETURN_IF_ERROR(co_await wait_until_loaded(deadline));
   if (!is_loaded_) co_return absl::NotFoundError("the snapshot is deleted or has expired");
   has_uncommitted_keys();

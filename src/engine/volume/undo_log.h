@@ -42,7 +42,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // Finds the end of the keys that earlier terms have stored, and then their blocks.
   void start_loading();
   bool is_loaded() const { return is_loaded_; }
-  Task<Status> wait_until_loaded(TimePoint deadline);
+  Task<Status> wait_until_loaded(RequestDeadline deadline);
   // A later log gets the further keys. `is_stored` says that an earlier term has written this one.
   void seal_log(bool is_stored = false);
   // No further operation starts.
@@ -63,7 +63,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // Queues the keys and copies of the leading `blocks` that have space, and returns their number.
   size_t append_blocks(std::span<OldBlock> blocks);
   // Returns after one attempt to get the extent that append_blocks() has lacked. That may have dropped the log.
-  Task<Status> wait_for_extent(TimePoint deadline, std::function<bool()> is_blocked);
+  Task<Status> wait_for_extent(RequestDeadline deadline, std::function<bool()> is_blocked);
   // Queues all of `blocks` in a sealed log, and lets no snapshot expire for their space.
   Task<Status> append_merged_blocks(std::span<OldBlock> blocks, std::function<bool()> is_cancelled);
   size_t get_extent_count() const { return extents_.size(); }
@@ -71,7 +71,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
 
   // Makes get_index() cover all keys that are committed now, until the caller's next suspension. After an error it has
   // a prefix of them.
-  Task<Status> update_index(TimePoint deadline);
+  Task<Status> update_index(RequestDeadline deadline);
   const UndoIndex& get_index() const { return index_; }
   // Adds the indexed ones of `blocks` to the saved blocks, which are incomplete for a while after a takeover.
   void restore_saved_blocks(VolumeBlockRange blocks) {
@@ -92,7 +92,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // Reads some key blocks of the cursor's extent, and advances the cursor over their keys, at most to `key_count`.
   // Returns whether the extent has no further key. `last_block` gets the last block with a key.
   Task<Result<bool>> scan_keys(UndoPosition& cursor, std::optional<uint64_t> key_count, KeyConsumer consumer,
-                               TimePoint deadline, KeyBlock* last_block = nullptr);
+                               RequestDeadline deadline, KeyBlock* last_block = nullptr);
   // Adds the keys of the cursor's extent to `saved_blocks_`, and waits for the end of an outage.
   Task<Status> load_extent(UndoPosition& cursor, KeyBlock* last_block);
   Task<> load_keys(std::shared_ptr<UndoLog> self);

@@ -75,9 +75,13 @@ class Volume {
   virtual const std::string& get_identity() const = 0;
   virtual uint64_t get_size() const = 0;
   virtual Executor& get_executor() const = 0;
-  // The I/O timeout of these three includes `queue_duration`, for which the request has waited in the caller.
+  // The I/O timeout of these four includes `queue_duration`, for which the request has waited in the caller.
   virtual Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration = {}) = 0;
   virtual Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration = {}) = 0;
+  // The volume may keep a reference to `block` in place of a copy, so its content must not change afterwards.
+  virtual Task<Status> write_block(uint64_t offset, const Block& block, Duration queue_duration) {
+    return write_bytes(offset, block.get_bytes(), queue_duration);
+  }
   // Serves TRIM too. `length` is unlimited. Extents that are zeroed whole become unallocated a moment later,
   // unless a template has data in them.
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration = {}) = 0;

@@ -53,7 +53,8 @@ Task<Result<uint64_t>> VolumeState::copy_template_blocks(TimePoint end_time) {
 }
 
 // The caller's entry excludes all other writes to `blocks`.
-Task<Result<std::vector<BlockWrite>>> VolumeState::build_template_copies(VolumeBlockRange blocks, TimePoint deadline) {
+Task<Result<std::vector<BlockWrite>>> VolumeState::build_template_copies(VolumeBlockRange blocks,
+                                                                         RequestDeadline deadline) {
   std::vector<uint8_t> stored(blocks.get_count() * kBlockSize);
   std::vector<uint8_t> content(stored.size());
   ECVOL_CO_RETURN_IF_ERROR(co_await read_part(blocks.begin * kBlockSize, stored, deadline, ReadMode::kStored));

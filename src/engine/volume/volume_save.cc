@@ -77,7 +77,7 @@ Task<> VolumeState::wait_for_last_save() {
     co_await request->finished.wait_until([&] { return request->is_finished(); });
 }
 
-Task<Status> VolumeState::wait_for_save(std::shared_ptr<WriteRequest> request, TimePoint deadline) {
+Task<Status> VolumeState::wait_for_save(std::shared_ptr<WriteRequest> request, RequestDeadline deadline) {
   if (!request || request->state == WriteRequest::State::kCommitted) co_return Status{};
   co_await wait_for_writes(request->finished, [&] { return request->is_finished(); }, deadline);
   co_return request->state == WriteRequest::State::kCommitted ? Status() : context_.make_wait_error("the journal");
@@ -86,7 +86,10 @@ Task<Status> VolumeState::wait_for_save(std::shared_ptr<WriteRequest> request, T
 // A trim takes effect in the catalog's journal, at a time that the lane cannot order with a cut (N7).
 Task<Status> VolumeState::prepare_cut(TimePoint deadline) {
   is_cut_prepared_ = true;
-  const auto is_decided = [this] { return !is_trimming_ || trimmed_blocks_.get_count() != 0; };
+  const auto is_decided = [this] {
+    if (!trim_ends_.empty()) return false;
+    return !is_trimming_ || trimmed_blocks_.get_count() != 0;
+  };
   if (co_await changed_.wait_until(is_decided, deadline)) co_return Status{};
   co_return context_.make_wait_error("the outcome of a trim");
 }
@@ -130,7 +133,7 @@ uint64_t VolumeState::find_unsaved_block(const UndoLog& log, VolumeBlockRange bl
 }
 
 Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks,
-                                          TimePoint deadline) {
+                                          RequestDeadline deadline) {
   std::shared_ptr<UndoLog> log;
   std::shared_ptr<WriteRequest> previous_part;
   VolumeBlockRange blocks;
@@ -173,7 +176,7 @@ Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBl
   co_return Status{};
 }
 
-Task<Status> VolumeState::append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, TimePoint deadline) {
+Task<Status> VolumeState::append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, RequestDeadline deadline) {
   while (log.accepts_keys()) {
     ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
     if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
@@ -185,7 +188,8 @@ Task<Status> VolumeState::append_old_blocks(UndoLog& log, std::span<OldBlock> bl
   co_return Status{};
 }
 
-Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uint64_t> blocks, TimePoint deadline) {
+Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uint64_t> blocks,
+                                                                 RequestDeadline deadline) {
   std::vector<OldBlock> old_blocks;
   const auto is_known_zero = [this](uint64_t block) {
     const auto [address, template_address] = extent_map_.find_block(block);
@@ -204,9 +208,11 @@ Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uin
       old_blocks.push_back(make_old_block(block, &buffer[(block - blocks.front()) * kBlockSize]));
     co_return old_blocks;
   }
+  if (services_.sessions.try_expire_request(deadline, get_time(), /*is_blocked=*/false))
+    co_return context_.make_wait_error("the old content of a block");
   std::vector<Task<Result<OldBlock>>> reads;
   reads.reserve(blocks.size());
-  for (const uint64_t block : blocks) reads.push_back(read_old_block(block, deadline));
+  for (const uint64_t block : blocks) reads.push_back(read_old_block(block, deadline.time));
   for (Result<OldBlock>& block : co_await run_all(std::move(reads))) {
     if (!block.ok()) co_return block.status();
     old_blocks.push_back(*std::move(block));
@@ -230,16 +236,19 @@ Task<Result<OldBlock>> VolumeState::read_old_block(uint64_t block, TimePoint dea
   while (true) {
     const bool was_outage = is_outage();
     const std::vector<SessionId> session_ids = sessions.list_session_ids();
-    const Status status = co_await read_part(block * kBlockSize, content.get_bytes(), deadline, ReadMode::kRewrite);
+    BlockageRecord blockage;  // Of this block alone. An earlier outage also lets the read of an intact one expire.
+    const Status status =
+        co_await read_part(block * kBlockSize, content.get_bytes(), {deadline, &blockage}, ReadMode::kRewrite);
     if (status.ok()) co_return make_old_block(block, content.data());
     ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
     if (!absl::IsDataLoss(status) && is_outage()) co_return status;
-    if (absl::IsDataLoss(status) || (!was_outage && session_ids == sessions.list_session_ids()))
-      co_return OldBlock{{block, UndoKind::kLost}, {}};
+    if (!absl::IsDataLoss(status) && (was_outage || session_ids != sessions.list_session_ids())) continue;
+    if (!absl::IsDataLoss(status) && blockage.is_empty()) co_return status;
+    co_return OldBlock{{block, UndoKind::kLost}, {}};
   }
 }
 
-Task<Status> VolumeState::save_trimmed_blocks(WriteEntries::iterator entry, TimePoint deadline) {
+Task<Status> VolumeState::save_trimmed_blocks(WriteEntries::iterator entry, RequestDeadline deadline) {
   ECVOL_CO_RETURN_IF_ERROR(co_await save_old_blocks(entry, {}, deadline));
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(last_save_, deadline));
   // The catalog's record must not survive a crash without the keys (J13).

@@ -23,7 +23,7 @@ Status VolumeState::check_snapshot(SnapshotId snapshot, uint64_t offset, uint64_
 }
 
 // A snapshot that has lost its log meanwhile may have been answered from blocks that were written without a key (N6).
-Task<Status> VolumeState::confirm_snapshot(SnapshotId snapshot, Status status, TimePoint deadline) {
+Task<Status> VolumeState::confirm_snapshot(SnapshotId snapshot, Status status, RequestDeadline deadline) {
   if (absl::IsUnavailable(status)) co_return status;
   ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(deadline));
   ECVOL_CO_RETURN_IF_ERROR(check_snapshot(snapshot, 0, 0));
@@ -32,7 +32,7 @@ Task<Status> VolumeState::confirm_snapshot(SnapshotId snapshot, Status status, T
 
 // `visitor` gets each log's index in order, and returns whether it needs further keys.
 Task<Status> VolumeState::visit_undo_indexes(SnapshotId snapshot, absl::FunctionRef<bool(const UndoIndex&)> visitor,
-                                             TimePoint deadline) {
+                                             RequestDeadline deadline) {
   // A compaction may remove one of the logs meanwhile (N17).
   const auto read_entry = enter_read_epoch();
   ECVOL_CO_RETURN_IF_ERROR(check_snapshot(snapshot, 0, 0));
@@ -49,7 +49,7 @@ Task<Status> VolumeState::visit_undo_indexes(SnapshotId snapshot, absl::Function
 }
 
 Task<Status> VolumeState::find_undo_entries(SnapshotId snapshot, uint64_t first_block,
-                                            std::span<std::optional<UndoEntry>> entries, TimePoint deadline) {
+                                            std::span<std::optional<UndoEntry>> entries, RequestDeadline deadline) {
   const auto add_entries = [&](const UndoIndex& index) {
     for (uint64_t block = first_block; std::optional<UndoEntry> & entry : entries) {
       if (!entry) entry = index.find_entry(block);
@@ -62,7 +62,8 @@ Task<Status> VolumeState::find_undo_entries(SnapshotId snapshot, uint64_t first_
 
 Task<Status> VolumeState::read_snapshot(SnapshotId snapshot, uint64_t offset, MutableBytes buffer,
                                         Duration queue_duration) {
-  const TimePoint deadline = get_deadline(get_time(), queue_duration);
+  BlockageRecord blockage;
+  const RequestDeadline deadline{get_deadline(get_time(), queue_duration), &blockage};
   const uint64_t max_length = context_.layout.max_request_block_count * kBlockSize;
   if (buffer.size() > max_length)
     co_return make_error(ErrorCode::kInvalidArgument, "length={} exceeds max_request_size={}", buffer.size(),
@@ -83,7 +84,7 @@ Task<Status> VolumeState::read_snapshot(SnapshotId snapshot, uint64_t offset, Mu
 }
 
 Task<Status> VolumeState::read_snapshot_part(SnapshotId snapshot, uint64_t offset, MutableBytes buffer,
-                                             TimePoint deadline) {
+                                             RequestDeadline deadline) {
   const uint64_t first_block = offset / kBlockSize;
   const uint64_t end = offset + buffer.size();
   const auto read_entry = enter_read_epoch();
@@ -141,7 +142,8 @@ Task<Status> VolumeState::read_snapshot_part(SnapshotId snapshot, uint64_t offse
 // An extent is a hole if it is one in the volume, and no key has data for it.
 Task<Result<std::vector<AllocationRun>>> VolumeState::get_snapshot_allocation(SnapshotId snapshot, uint64_t offset,
                                                                               uint64_t length) {
-  const TimePoint deadline = context_.get_io_deadline();
+  BlockageRecord blockage;
+  const RequestDeadline deadline{context_.get_io_deadline(), &blockage};
   Status status = check_snapshot(snapshot, offset, length);
   if (!status.ok()) co_return co_await confirm_snapshot(snapshot, status, deadline);
   const VolumeExtentRange extents =
@@ -164,7 +166,8 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_snapshot_allocation(Sn
 // A block has changed if a log between the two has its key. Without a part of those keys, any block may have (N16).
 Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotId snapshot, uint32_t earlier_log_id,
                                                                        uint64_t offset, uint64_t length) {
-  const TimePoint deadline = context_.get_io_deadline();
+  BlockageRecord blockage;
+  const RequestDeadline deadline{context_.get_io_deadline(), &blockage};
   Status status = check_snapshot(snapshot, offset, length);
   // A compaction drops the keys that only a deleted snapshot would need.
   const auto check_earlier_snapshot = [&] {
@@ -176,23 +179,26 @@ Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotI
   if (!status.ok()) co_return co_await confirm_snapshot(snapshot, status, deadline);
   const uint64_t end = offset + std::min(length, kMaxChangeQuerySize - offset % kBlockSize);
   const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(end, kBlockSize)};
-  std::vector<bool> changes(blocks.get_count());
+  // One byte for each block, because std::string::find() skips a run far faster than a loop over bits.
+  std::string changes(blocks.get_count(), 0);
   const auto read_entry = enter_read_epoch();
   const std::vector logs(std::ranges::find(undo_logs_, earlier_log_id, &UndoLog::get_id),
                          std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id));
   for (auto log = logs.begin(); log != logs.end() && status.ok(); ++log) {
     if ((*log)->has_uncommitted_keys()) status = co_await wait_for_save(last_save_, deadline);
     if (status.ok()) status = co_await (*log)->update_index(deadline);
-    (*log)->get_index().visit_entries(blocks, [&](uint64_t block, UndoEntry) { changes[block - blocks.begin] = true; });
+    (*log)->get_index().visit_entries(blocks, [&](uint64_t block, UndoEntry) { changes[block - blocks.begin] = 1; });
   }
   const bool has_all_keys = !absl::IsDataLoss(status);
   ECVOL_CO_RETURN_IF_ERROR(co_await confirm_snapshot(snapshot, has_all_keys ? status : Status(), deadline));
   ECVOL_CO_RETURN_IF_ERROR(check_earlier_snapshot());
   std::vector<ChangeRun> runs;
-  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
-    const bool is_changed = !has_all_keys || changes[block - blocks.begin];
-    if (runs.empty() || runs.back().is_changed != is_changed) runs.push_back({0, is_changed});
-    runs.back().length += std::min(end, (block + 1) * kBlockSize) - std::max(offset, block * kBlockSize);
+  if (!has_all_keys) std::ranges::fill(changes, 1);
+  for (size_t index = 0; index < changes.size();) {
+    const bool is_changed = changes[index] != 0;
+    index = std::min(changes.find(is_changed ? '\0' : '\1', index), changes.size());
+    const uint64_t run_end = std::min(end, (blocks.begin + index) * kBlockSize);
+    runs.push_back({run_end - std::exchange(offset, run_end), is_changed});
   }
   co_return runs;
 }

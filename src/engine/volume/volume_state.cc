@@ -57,25 +57,25 @@ Status VolumeState::check_range(uint64_t offset, uint64_t length, bool has_paylo
     return mapping.own_address && (mapping.template_address || extent_map_.get_template() == nullptr);
   };
   if (extent_map_.count_blocks(blocks, is_known) == blocks.get_count() && !trimmed_blocks_.overlaps(blocks) &&
-      !prepared_blocks_.overlaps(blocks))
+      !awaits_resumed_trim(blocks))
     return {};
   return make_error(ErrorCode::kDataLoss,
                     "the catalog is damaged, so the unmapped range at offset={} length={} may hold data", offset,
                     length);
 }
 
-Task<Status> VolumeState::confirm_authority(TimePoint deadline) {
+Task<Status> VolumeState::confirm_authority(RequestDeadline deadline) {
   if (!services_.checkpointer.has_lease())
     ECVOL_CO_RETURN_IF_ERROR(co_await services_.checkpointer.wait_for_lease(deadline));
   co_return check_range(0, 0, false);
 }
 
-Task<Status> VolumeState::confirm_error(Status error, TimePoint deadline) {
-  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(std::min(deadline, context_.get_io_deadline())));
+Task<Status> VolumeState::confirm_error(Status error, RequestDeadline deadline) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await confirm_authority(deadline.limit_to(context_.get_io_deadline())));
   co_return error;
 }
 
-Task<Status> VolumeState::wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline) {
+Task<Status> VolumeState::wait_for_failed_writes(VolumeBlockRange blocks, RequestDeadline deadline) {
   // The write will commit when the disks return, so the old data is no answer (J8).
   const auto is_resolved = [&] {
     return std::ranges::none_of(
@@ -89,7 +89,8 @@ Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer, Durat
   if (const Status status = check_range(offset, buffer.size(), true); !status.ok())
     co_return co_await confirm_error(status);
   const TimePoint start_time = get_time();
-  const TimePoint deadline = get_deadline(start_time, queue_duration);
+  BlockageRecord blockage;
+  const RequestDeadline deadline{get_deadline(start_time, queue_duration), &blockage};
   if (failed_count_ != 0) {
     ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_failed_writes(
         {offset / kBlockSize, divide_rounding_up(offset + buffer.size(), kBlockSize)}, deadline));
@@ -115,7 +116,7 @@ Task<Status> VolumeState::read_bytes(uint64_t offset, MutableBytes buffer, Durat
   co_return Status{};
 }
 
-Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, ReadMode mode) {
+Task<Status> VolumeState::read_part(uint64_t offset, MutableBytes buffer, RequestDeadline deadline, ReadMode mode) {
   const uint64_t end = offset + buffer.size();
   const auto copy_block = [&](uint64_t block, const Block& content) {
     const uint64_t begin = std::max(offset, block * kBlockSize);
@@ -190,11 +191,11 @@ std::vector<AllocationRun> VolumeState::list_allocation_runs(
 }
 
 // The only free extents may be released ones, whose zeroing waits for earlier reads and the catalog's destage.
-bool VolumeState::is_allocation_blocked(TimePoint deadline) const {
-  return are_writes_blocked() || (get_time() >= deadline && lane_.has_blocked_row());
+bool VolumeState::is_allocation_blocked(RequestDeadline deadline) const {
+  return are_writes_blocked() || (get_time() >= deadline.time && lane_.has_blocked_row());
 }
 
-Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, TimePoint deadline, bool is_shared_only) {
+Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, RequestDeadline deadline, bool is_shared_only) {
   using State = ExtentMap::State;
   const VolumeExtentRange extents = extent_map_.get_extents(blocks);
   const auto find_missing_extent = [&](uint64_t index) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 
 #include "base/latency_histogram.h"
@@ -86,7 +87,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   void resume_trim(StoredTrim trim);
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration);
-  Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration);
+  // `block` is null, or its bytes are `data`.
+  Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration, const Block* block = nullptr);
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration);
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length);
   Task<Status> resolve_bad_block(uint64_t offset, bool is_stored);
@@ -147,24 +149,30 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   };
   struct WriteSource {
     const uint8_t* data = nullptr;        // Null for zeros.
+    const Block* block = nullptr;         // Set if `data` is all of this block, which then needs no copy.
     std::optional<bool> is_stored_value;  // Set if the block is bad and gets one of its own values.
     bool is_padding = false;
     bool is_template_copy = false;  // Each shared block that reads as the template's gets that content.
     std::optional<VolumeBlockRange>
-        skipped_blocks{};              // The whole blocks of a trim, whose partial blocks this write zeroes.
-    TimePoint deadline = kNoDeadline;  // Of the request, if it has waited before this write.
+        skipped_blocks{};                    // The whole blocks of a trim, whose partial blocks this write zeroes.
+    RequestDeadline deadline = kNoDeadline;  // Of the request, if it has waited before this write.
+  };
+  struct WriteWaiters {
+    Notifier changed;
+    TimePoint blockage_time;  // Damage that has held the write up has held them up too.
   };
   // A write from its arrival until it has committed or can no longer commit.
   struct WriteEntry {
     VolumeBlockRange blocks;  // Of the volume.
     WriteKind kind = WriteKind::kData;
     WriteOrder order;
-    std::shared_ptr<Notifier> changed;              // Null until a later write waits for this one.
+    std::shared_ptr<WriteWaiters> waiters;          // Null until a later write waits for this one.
     std::optional<VolumeBlockRange> zeroed_blocks;  // The whole blocks of a zero write that has committed.
     bool is_overwritten = false;                    // A data write overlapped it, and may have committed later.
     bool is_queued = false;
     bool is_failed = false;
     bool precedes_cut = false;  // It was queued at the last cut.
+    BlockageRecord blockage{};
   };
   using WriteEntries = std::list<WriteEntry>;
   using WriteIndex = RangeIndex<VolumeBlockRange, WriteOrder, WriteEntry*>;
@@ -174,14 +182,15 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   }
   Status check_range(uint64_t offset, uint64_t length, bool has_payload) const;
   // Waits for the lease, without which another controller may have changed the volume (M4).
-  Task<Status> confirm_authority(TimePoint deadline);
+  Task<Status> confirm_authority(RequestDeadline deadline);
   // Returns `error`, unless it may rest on a size, a mapping or a bad block that another controller has changed.
-  Task<Status> confirm_error(Status error, TimePoint deadline = kNoDeadline);
+  Task<Status> confirm_error(Status error, RequestDeadline deadline = kNoDeadline);
   Task<Status> refuse_template_write() {
     return confirm_error(absl::PermissionDeniedError("the volume is a template"));
   }
-  Task<Status> wait_for_failed_writes(VolumeBlockRange blocks, TimePoint deadline);
-  Task<Status> read_part(uint64_t offset, MutableBytes buffer, TimePoint deadline, ReadMode mode = ReadMode::kTenant);
+  Task<Status> wait_for_failed_writes(VolumeBlockRange blocks, RequestDeadline deadline);
+  Task<Status> read_part(uint64_t offset, MutableBytes buffer, RequestDeadline deadline,
+                         ReadMode mode = ReadMode::kTenant);
 
   // wait_for_earlier_reads() waits while the result exists.
   [[nodiscard]] auto enter_read_epoch() {
@@ -199,26 +208,27 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   // The write is ordered before the entry at `position`.
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
+  static void notify_waiters(WriteEntry& entry);
   // The last earlier write that `entry` has to wait for, or null.
   WriteEntry* find_blocking_write(const WriteEntry& entry, bool reads_old_data) const;
-  Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, TimePoint deadline);
+  Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, RequestDeadline deadline);
   // Whether a request that waits for a commit, for space or for another such request is blocked (P4).
   bool are_writes_blocked() const;
   // An undecided trim blocks the request if it overlaps `blocks`.
   template <typename Predicate>
-  Task<bool> wait_for_writes(Notifier& notifier, Predicate predicate, TimePoint deadline,
+  Task<bool> wait_for_writes(Notifier& notifier, Predicate predicate, RequestDeadline deadline,
                              VolumeBlockRange blocks = {}) {
     return services_.sessions.wait_for_request(notifier, predicate, deadline, [this, blocks] {
-      return are_writes_blocked() || (is_trim_undecided_ && prepared_blocks_.overlaps(blocks));
+      return are_writes_blocked() || (is_trim_undecided_ && awaits_resumed_trim(blocks));
     });
   }
   // With `is_shared_only`, leaves the extents unmapped that have no shared block.
-  Task<Status> map_extents(VolumeBlockRange blocks, TimePoint deadline, bool is_shared_only = false);
+  Task<Status> map_extents(VolumeBlockRange blocks, RequestDeadline deadline, bool is_shared_only = false);
   Task<> allocate_extent(uint32_t volume_extent);
-  bool is_allocation_blocked(TimePoint deadline) const;
+  bool is_allocation_blocked(RequestDeadline deadline) const;
   Task<Result<std::vector<BlockWrite>>> build_writes(uint64_t offset, uint64_t length, WriteSource source,
-                                                     TimePoint deadline);
-  Task<Result<std::vector<BlockWrite>>> build_template_copies(VolumeBlockRange blocks, TimePoint deadline);
+                                                     RequestDeadline deadline);
+  Task<Result<std::vector<BlockWrite>>> build_template_copies(VolumeBlockRange blocks, RequestDeadline deadline);
   Task<> resolve_failed_write(WriteEntries::iterator entry, std::shared_ptr<WriteRequest> request);
   // Reads of the entry's blocks wait while it is set (J8).
   void set_failed(WriteEntry& entry, bool is_failed);
@@ -234,32 +244,40 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   bool fits_one_request(VolumeBlockRange blocks) const {
     return blocks.get_count() <= context_.layout.max_request_block_count;
   }
-  Task<Status> check_trim_destage(StoredTrim trim, TimePoint deadline);
+  Task<Status> check_trim_destage(StoredTrim trim, RequestDeadline deadline);
   // Both blocks change in one record.
-  Task<Status> zero_partial_blocks(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline);
+  Task<Status> zero_partial_blocks(StoredTrim trim, WriteEntries::iterator position, RequestDeadline deadline);
   // Without the catalog, so at most one of its writes may have mapped blocks.
-  Task<Status> journal_trim(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline);
+  Task<Status> journal_trim(StoredTrim trim, WriteEntries::iterator position, RequestDeadline deadline);
   // `deadline` applies to the first part, and each further part gets a full I/O timeout.
-  Task<Status> journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline);
-  Task<Status> trim_range(StoredTrim range, TimePoint deadline);
+  Task<Status> journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, RequestDeadline deadline);
+  Task<Status> trim_range(StoredTrim range, TimePoint deadline_time);
   // Whether the bytes, which lie in one block, are as a zero write leaves them.
-  Task<Result<bool>> are_bytes_zero(uint64_t offset, uint64_t length, TimePoint deadline);
+  Task<Result<bool>> are_bytes_zero(uint64_t offset, uint64_t length, RequestDeadline deadline);
   // Both return the XOR of the checksum entries of the partial blocks. Only the first reads those blocks.
-  Task<Result<uint32_t>> compute_partial_block_entries(StoredTrim trim, TimePoint deadline);
+  Task<Result<uint32_t>> compute_partial_block_entries(StoredTrim trim, RequestDeadline deadline);
   Task<std::optional<uint32_t>> find_partial_block_entries(StoredTrim trim);
   Task<TrimState> store_new_trim(Trim& trim);
   // Counts the volume's stored trim in `blocked_trim_count`.
   void set_trim_blocked(bool is_blocked);
   Task<> run_trim(std::shared_ptr<VolumeState> self, WriteEntries::iterator entry, std::shared_ptr<Trim> trim);
-  // Both return whether the prepared trim has committed: the first in its own term, and the second in a later one.
-  Task<bool> commit_partial_blocks(WriteEntries::iterator entry, Trim& trim);
-  Task<bool> are_partial_blocks_zero(StoredTrim trim);
-  // Returns false if the controller stops, or the volume is deleted, before the trim has left the catalog.
-  Task<bool> apply_trim(WriteEntries::iterator entry);
+  // Both return what replaces the prepared trim: the first in its own term, and the second in a later one.
+  Task<StoredTrim> commit_partial_blocks(WriteEntries::iterator entry, Trim& trim);
+  Task<StoredTrim> decide_prepared_trim(StoredTrim trim);
+  // These two return false if the controller stops, or the volume is deleted, before the catalog has `next_trim`.
+  Task<bool> replace_stored_trim(StoredTrim next_trim);
+  Task<bool> apply_trim(WriteEntries::iterator entry, StoredTrim next_trim);
+  // Zeroes the partial blocks of a committed trim when they return.
+  Task<> finish_trim_ends(StoredTrim trim);
+  Task<bool> try_zero_trim_end(uint64_t offset, uint64_t length);
+  Task<bool> is_block_given_up(uint64_t block);
+  // Removes the entries of the blocks that are no partial blocks of `trim`.
+  void release_trim_ends(const StoredTrim& trim);
+  bool awaits_resumed_trim(VolumeBlockRange blocks) const;
   Task<> release_extents(std::vector<uint64_t> volume_extents);
   bool is_ending() const { return is_retired_ || services_.is_closed || context_.scope.is_stopped(); }
 
-  Task<Status> wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint deadline);
+  Task<Status> wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, RequestDeadline deadline);
   // Counts the request in `dirty_zero_bytes` until it is destaged.
   Task<> charge_dirty_zeros(std::shared_ptr<VolumeState> self, std::shared_ptr<WriteRequest> request);
   // Takes each write when it ends.
@@ -271,29 +289,29 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // volume_save.cc.
   void add_undo_log(uint32_t log_id, std::vector<uint32_t> extents);
   Task<> wait_for_last_save();
-  Task<Status> wait_for_save(std::shared_ptr<WriteRequest> request, TimePoint deadline);
+  Task<Status> wait_for_save(std::shared_ptr<WriteRequest> request, RequestDeadline deadline);
   // The first of `blocks` that a write has to save, or their end.
   uint64_t find_unsaved_block(const UndoLog& log, VolumeBlockRange blocks, VolumeBlockRange skipped_blocks) const;
   // Until the caller's next suspension, each block of the entry has a queued key in the newest log, and no cut holds
   // the volume (N1).
-  Task<Status> save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks, TimePoint deadline);
+  Task<Status> save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks, RequestDeadline deadline);
   // Also waits until a checkpoint has proved the keys.
-  Task<Status> save_trimmed_blocks(WriteEntries::iterator entry, TimePoint deadline);
+  Task<Status> save_trimmed_blocks(WriteEntries::iterator entry, RequestDeadline deadline);
   // `blocks` ascend.
-  Task<Result<std::vector<OldBlock>>> read_old_blocks(std::vector<uint64_t> blocks, TimePoint deadline);
+  Task<Result<std::vector<OldBlock>>> read_old_blocks(std::vector<uint64_t> blocks, RequestDeadline deadline);
   Task<Result<OldBlock>> read_old_block(uint64_t block, TimePoint deadline);
   // Ends early if the log is sealed or dropped.
-  Task<Status> append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, TimePoint deadline);
+  Task<Status> append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, RequestDeadline deadline);
 
   // volume_snapshot_read.cc.
   Status check_snapshot(SnapshotId snapshot, uint64_t offset, uint64_t length) const;
-  Task<Status> confirm_snapshot(SnapshotId snapshot, Status status, TimePoint deadline);
+  Task<Status> confirm_snapshot(SnapshotId snapshot, Status status, RequestDeadline deadline);
   Task<Status> visit_undo_indexes(SnapshotId snapshot, absl::FunctionRef<bool(const UndoIndex&)> visitor,
-                                  TimePoint deadline);
+                                  RequestDeadline deadline);
   // Sets those of `entries` that are empty and have a key. They stand for the blocks from `first_block` on.
   Task<Status> find_undo_entries(SnapshotId snapshot, uint64_t first_block, std::span<std::optional<UndoEntry>> entries,
-                                 TimePoint deadline);
-  Task<Status> read_snapshot_part(SnapshotId snapshot, uint64_t offset, MutableBytes buffer, TimePoint deadline);
+                                 RequestDeadline deadline);
+  Task<Status> read_snapshot_part(SnapshotId snapshot, uint64_t offset, MutableBytes buffer, RequestDeadline deadline);
 
   // volume_compaction.cc. `logs` are those of a snapshot or bookmark, the hidden ones after it, and the one to merge.
   using UndoLogs = std::vector<std::shared_ptr<UndoLog>>;
@@ -325,6 +343,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   ZeroedExtents zeroed_extents_;
   VolumeBlockRange trimmed_blocks_;   // As committed in the catalog.
   VolumeBlockRange prepared_blocks_;  // Those that an earlier term's prepared trim touches, until it is decided.
+  // By block, the entries of an earlier term's trim for its partial blocks.
+  std::map<uint64_t, WriteEntries::iterator> trim_ends_;
   // The reads in progress, by epoch. Each wait_for_earlier_reads() starts an epoch.
   std::list<size_t> read_counts_{0};
   uint64_t first_read_epoch_ = 0;
@@ -348,7 +368,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   size_t map_change_count_ = 0;
   bool is_trimming_ = false;
   bool is_trim_blocked_ = false;
-  bool is_trim_undecided_ = false;  // An earlier term's prepared trim waits for an unreadable partial block.
+  bool is_trim_undecided_ = false;  // An earlier term's trim waits for an unreadable partial block.
   bool is_releasing_ = false;
   bool is_retired_ = false;
   Notifier changed_;

@@ -15,6 +15,11 @@ std::vector<uint64_t> list_partial_blocks(const StoredTrim& trim) {
   if (trim.tail_size != 0) blocks.push_back(trim.blocks.end);
   return blocks;
 }
+
+// The offsets of the trim's bytes in its partial blocks, with the fields that have their sizes.
+std::array<std::pair<uint64_t, uint64_t StoredTrim::*>, 2> list_trim_ends(const StoredTrim& trim) {
+  return {{{trim.get_offset(), &StoredTrim::head_size}, {trim.blocks.end * kBlockSize, &StoredTrim::tail_size}}};
+}
 }  // namespace
 
 Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) {
@@ -46,7 +51,7 @@ VolumeBlockRange VolumeState::get_whole_extent_blocks(VolumeBlockRange blocks) c
 }
 
 // Only the stripes at the trim's ends have rows that it covers in part, and a released extent needs no destage.
-Task<Status> VolumeState::check_trim_destage(StoredTrim trim, TimePoint deadline) {
+Task<Status> VolumeState::check_trim_destage(StoredTrim trim, RequestDeadline deadline) {
   const uint64_t stripe_block_count = uint64_t{context_.layout.data_count} * context_.layout.strip_block_count;
   const VolumeBlockRange touched = trim.get_touched_blocks();
   const VolumeBlockRange released = get_whole_extent_blocks(trim.blocks);
@@ -63,18 +68,20 @@ Task<Status> VolumeState::check_trim_destage(StoredTrim trim, TimePoint deadline
   co_return co_await lane_.check_destage(writes, deadline);
 }
 
-Task<Status> VolumeState::zero_partial_blocks(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline) {
+Task<Status> VolumeState::zero_partial_blocks(StoredTrim trim, WriteEntries::iterator position,
+                                              RequestDeadline deadline) {
   return write_range(trim.get_offset(), trim.get_length(), {.skipped_blocks = trim.blocks, .deadline = deadline},
                      position);
 }
 
-Task<Status> VolumeState::journal_trim(StoredTrim trim, WriteEntries::iterator position, TimePoint deadline) {
+Task<Status> VolumeState::journal_trim(StoredTrim trim, WriteEntries::iterator position, RequestDeadline deadline) {
   if (trim.has_partial_blocks())
     ECVOL_CO_RETURN_IF_ERROR(co_await zero_partial_blocks(trim, position, std::exchange(deadline, kNoDeadline)));
   co_return co_await journal_zeros(trim.blocks, position, deadline);
 }
 
-Task<Status> VolumeState::journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, TimePoint deadline) {
+Task<Status> VolumeState::journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position,
+                                        RequestDeadline deadline) {
   while (blocks.get_count() != 0) {
     const uint64_t block_count = std::min<uint64_t>(blocks.get_count(), context_.layout.max_request_block_count);
     const WriteSource source{.deadline = std::exchange(deadline, kNoDeadline)};
@@ -87,8 +94,9 @@ Task<Status> VolumeState::journal_zeros(VolumeBlockRange blocks, WriteEntries::i
 
 // The extents and the blocks at the ends change in different journals. So one change of the catalog commits the trim,
 // and its blocks read as zeros until both are done. The entry is never queued, so later writes wait until then (V8).
-Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
+Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline_time) {
   const auto entry = insert_entry(entries_.end(), range.get_touched_blocks(), WriteKind::kTrim);
+  const RequestDeadline deadline{deadline_time, &entry->blockage};
   absl::Cleanup removal = [&] { remove_entry(entry); };
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
   if (lane_.needs_destage_check(stream_.account))
@@ -117,7 +125,7 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
 
-  const auto trim = std::make_shared<Trim>(Trim{.stored = range, .deadline = deadline});
+  const auto trim = std::make_shared<Trim>(Trim{.stored = range, .deadline = deadline_time});
   is_trimming_ = true;
   // The trim may outlast this request, so it gets an entry of its own.
   const auto trim_entry = insert_entry(entry, entry->blocks, WriteKind::kTrim);
@@ -141,18 +149,38 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline) {
 }
 
 void VolumeState::resume_trim(StoredTrim trim) {
-  const bool is_prepared = trim.has_partial_blocks();
-  (is_prepared ? prepared_blocks_ : trimmed_blocks_) = trim.get_touched_blocks();
+  if (trim.is_prepared()) {
+    prepared_blocks_ = trim.get_touched_blocks();
+  } else if (trim.stage != TrimStage::kPartialBlocks) {
+    trimmed_blocks_ = trim.blocks;
+  }
   is_trimming_ = true;
-  const auto entry = insert_entry(entries_.end(), trim.get_touched_blocks(), WriteKind::kTrim);
-  set_failed(*entry, is_prepared);
-  const TrimState state = is_prepared ? TrimState::kPrepared : TrimState::kCommitted;
+  is_trim_undecided_ = trim.stage != TrimStage::kPrepared;
+  for (const uint64_t block : list_partial_blocks(trim))
+    set_failed(*(trim_ends_[block] = insert_entry(entries_.end(), {block, block + 1}, WriteKind::kTrim)), true);
+  const auto entry = insert_entry(entries_.end(), trim.blocks, WriteKind::kTrim);
+  set_failed(*entry, trim.is_prepared());
+  const TrimState state = trim.is_prepared() ? TrimState::kPrepared : TrimState::kCommitted;
   context_.scope.get_tasks().spawn_on(
       get_executor(),
       run_trim(shared_from_this(), entry, std::make_shared<Trim>(Trim{.stored = trim, .state = state})));
 }
 
-Task<Result<bool>> VolumeState::are_bytes_zero(uint64_t offset, uint64_t length, TimePoint deadline) {
+bool VolumeState::awaits_resumed_trim(VolumeBlockRange blocks) const {
+  return prepared_blocks_.overlaps(blocks) ||
+         std::ranges::any_of(trim_ends_, [&](const auto& end) { return end.second->blocks.overlaps(blocks); });
+}
+
+void VolumeState::release_trim_ends(const StoredTrim& trim) {
+  const std::vector<uint64_t> blocks = list_partial_blocks(trim);
+  std::erase_if(trim_ends_, [&](const auto& end) {
+    const bool is_released = std::ranges::count(blocks, end.first) == 0;
+    if (is_released) remove_entry(end.second);
+    return is_released;
+  });
+}
+
+Task<Result<bool>> VolumeState::are_bytes_zero(uint64_t offset, uint64_t length, RequestDeadline deadline) {
   if (length == 0) co_return true;
   const uint64_t block = offset / kBlockSize;
   const Block content = Block::allocate();
@@ -165,7 +193,7 @@ Task<Result<bool>> VolumeState::are_bytes_zero(uint64_t offset, uint64_t length,
       (address && is_zero_marker(context_.hash, *address, content.data()));
 }
 
-Task<Result<uint32_t>> VolumeState::compute_partial_block_entries(StoredTrim trim, TimePoint deadline) {
+Task<Result<uint32_t>> VolumeState::compute_partial_block_entries(StoredTrim trim, RequestDeadline deadline) {
   uint32_t entries = 0;
   const Block content = Block::allocate();
   for (const uint64_t block : list_partial_blocks(trim)) {
@@ -218,73 +246,117 @@ Task<> VolumeState::run_trim([[maybe_unused]] std::shared_ptr<VolumeState> self,
   if (!is_resumed) trim->state = co_await store_new_trim(*trim);
   if (trim->state == TrimState::kPrepared) {
     set_failed(*entry, true);
-    const bool is_committed =
-        co_await (is_resumed ? are_partial_blocks_zero(trim->stored) : commit_partial_blocks(entry, *trim));
-    const StoredTrim outcome{.blocks = is_committed ? trim->stored.blocks : VolumeBlockRange{}};
-    const bool is_stored = !is_ending() && (co_await services_.store_trim(id_, outcome)).is_stored;
+    const StoredTrim outcome =
+        co_await (is_resumed ? decide_prepared_trim(trim->stored) : commit_partial_blocks(entry, *trim));
+    const bool is_stored = co_await replace_stored_trim(outcome);
     if (!is_stored) trim->error = absl::AbortedError("the controller is no longer active");
-    trim->state = is_stored && is_committed ? TrimState::kCommitted : TrimState::kAborted;
+    trim->stored = outcome;
+    trim->state = is_stored && outcome.blocks.get_count() != 0 ? TrimState::kCommitted : TrimState::kAborted;
     prepared_blocks_ = {};
+    release_trim_ends(outcome);
   }
+  StoredTrim next_trim;
   if (trim->state == TrimState::kCommitted) {
-    trimmed_blocks_ = trim->stored.blocks;
-    shrink_entry(*entry, trimmed_blocks_);
-    set_failed(*entry, false);
-    changed_.notify_all();
-    if (co_await apply_trim(entry)) trimmed_blocks_ = {};
+    if (trim->stored.has_partial_blocks()) {
+      next_trim = trim->stored;
+      next_trim.stage = TrimStage::kPartialBlocks;
+    }
+    if (trim->stored.stage != TrimStage::kPartialBlocks) {
+      trimmed_blocks_ = trim->stored.blocks;
+      shrink_entry(*entry, trimmed_blocks_);
+      set_failed(*entry, false);
+      changed_.notify_all();
+      if (co_await apply_trim(entry, next_trim)) trimmed_blocks_ = {};
+    }
     trim->state = TrimState::kFinished;
   }
-  is_trimming_ = false;
-  set_trim_blocked(false);
   remove_entry(entry);
+  co_await finish_trim_ends(next_trim);
+  release_trim_ends({});
+  is_trimming_ = is_trim_undecided_ = false;
+  set_trim_blocked(false);
+  changed_.notify_all();
 }
 
-Task<bool> VolumeState::commit_partial_blocks(WriteEntries::iterator entry, Trim& trim) {
+Task<StoredTrim> VolumeState::commit_partial_blocks(WriteEntries::iterator entry, Trim& trim) {
   trim.error = co_await zero_partial_blocks(trim.stored, entry, trim.deadline);
   // A write that has failed after its submission keeps its entry, and commits unless the term ends (J8).
   const auto is_resolved = [&] { return find_blocking_write(*entry, /*reads_old_data=*/true) == nullptr; };
-  if (is_resolved()) co_return trim.error.ok();
+  if (is_resolved() && !trim.error.ok()) co_return StoredTrim{};
   co_await changed_.wait_until(is_resolved);
-  co_return true;
+  co_return StoredTrim{.blocks = trim.stored.blocks};
 }
 
-// An unreadable block may return zeroed or old. So the trim waits for it, unless the other block is old, the checksum
-// entries show whether the blocks have changed, or the operator has given it up.
-Task<bool> VolumeState::are_partial_blocks_zero(StoredTrim trim) {
-  const absl::Cleanup decision = [this] {
-    is_trim_undecided_ = false;
-    set_trim_blocked(false);
-  };
-  const std::array parts = {std::pair(trim.get_offset(), trim.head_size),
-                            std::pair(trim.blocks.end * kBlockSize, trim.tail_size)};
+Task<bool> VolumeState::is_block_given_up(uint64_t block) {
+  const std::optional<uint64_t> address = extent_map_.find_block(block).own_address;
+  if (!address) co_return false;
+  co_return co_await lane_.is_block_given_up(*address);
+}
+
+// An unreadable block may return zeroed or old. The other block or the checksum entries usually show which. Otherwise
+// the trim commits with that block left to do, which is permitted because no request has seen its range (P2).
+Task<StoredTrim> VolumeState::decide_prepared_trim(StoredTrim trim) {
   for (; !is_ending(); co_await context_.scope.sleep_for(get_rejournal_interval(context_.options))) {
     if (!services_.is_map_complete) continue;
-    std::optional<uint64_t> unreadable_offset;
-    for (const auto& [offset, length] : parts) {
+    StoredTrim committed{.blocks = trim.blocks};
+    for (const auto& [offset, size_field] : list_trim_ends(trim)) {
       const Result<bool> is_zero =
-          co_await are_bytes_zero(offset, length, get_time() + context_.timeouts.commit_allowance);
-      if (is_zero.ok() && !*is_zero) co_return false;
+          co_await are_bytes_zero(offset, trim.*size_field, get_time() + context_.timeouts.commit_allowance);
+      if (is_zero.ok() && !*is_zero) co_return StoredTrim{};
       if (is_zero.ok()) continue;
-      const std::optional<uint64_t> address = extent_map_.find_block(offset / kBlockSize).own_address;
-      if (!address || !co_await lane_.is_block_given_up(*address)) unreadable_offset = offset;
+      if (!co_await is_block_given_up(offset / kBlockSize)) committed.*size_field = trim.*size_field;
     }
-    if (!unreadable_offset) co_return true;
+    if (!committed.has_partial_blocks()) co_return committed;
     if (trim.old_entries) {
       const std::optional<uint32_t> entries = co_await find_partial_block_entries(trim);
-      if (entries) co_return entries != trim.old_entries;
+      if (entries) co_return entries != trim.old_entries ? StoredTrim{.blocks = trim.blocks} : StoredTrim{};
     }
-    if (is_ending() || services_.sessions.has_excess_loss() || std::exchange(is_trim_undecided_, true)) continue;
-    set_trim_blocked(true);
-    context_.emit_event(EventSeverity::kWarning, "trim_undecided",
-                        "the outcome of an interrupted trim of volume_id={} depends on the unreadable block at offset "
-                        "{}; requests to offset={} length={} fail until that block returns or `ecvol bad-block "
-                        "discard` gives it up",
-                        id_, *unreadable_offset, trim.get_offset(), trim.get_length());
+    if (is_ending() || services_.sessions.has_excess_loss()) continue;
+    is_trim_undecided_ = true;
+    committed.stage = TrimStage::kCommitted;
+    co_return committed;
+  }
+  co_return StoredTrim{};
+}
+
+// A longer entry may have to wait for the trims of other volumes to leave a full volume table.
+Task<bool> VolumeState::replace_stored_trim(StoredTrim next_trim) {
+  for (; !is_ending(); co_await context_.scope.sleep_for(kTrimRetryDelay)) {
+    if ((co_await services_.store_trim(id_, next_trim)).is_stored) co_return true;
   }
   co_return false;
 }
 
-Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
+Task<> VolumeState::finish_trim_ends(StoredTrim trim) {
+  while (trim.has_partial_blocks() && !is_ending()) {
+    for (const auto& [offset, size_field] : list_trim_ends(trim)) {
+      if (!services_.is_map_complete || trim.*size_field == 0) continue;
+      if (co_await try_zero_trim_end(offset, trim.*size_field)) {
+        trim.*size_field = 0;
+        if (!co_await replace_stored_trim(trim.has_partial_blocks() ? trim : StoredTrim{})) co_return;
+        release_trim_ends(trim);
+      } else if (!is_trim_blocked_ && !is_ending()) {
+        set_trim_blocked(true);
+        context_.emit_event(EventSeverity::kWarning, "trim_undecided",
+                            "an interrupted trim of volume_id={} waits for the unreadable block at offset={}; that "
+                            "block, long trims and new snapshots of the volume fail until it returns or `ecvol "
+                            "bad-block discard` gives it up",
+                            id_, offset / kBlockSize * kBlockSize);
+      }
+    }
+    if (trim.has_partial_blocks()) co_await context_.scope.sleep_for(get_rejournal_interval(context_.options));
+  }
+}
+
+Task<bool> VolumeState::try_zero_trim_end(uint64_t offset, uint64_t length) {
+  const uint64_t block = offset / kBlockSize;
+  const Result<bool> is_zero = co_await are_bytes_zero(offset, length, get_time() + context_.timeouts.commit_allowance);
+  if (!is_zero.ok()) co_return co_await is_block_given_up(block);
+  if (*is_zero) co_return true;
+  co_return (co_await write_range(offset, length, {}, trim_ends_.at(block))).ok();
+}
+
+Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry, StoredTrim next_trim) {
   // Such a write overlaps no trim, and has the address of a block in the last extent.
   const auto is_padding = [&](const WriteEntry& other) { return other.blocks.end * kBlockSize > get_size(); };
   for (; !is_ending(); co_await context_.scope.sleep_for(kTrimRetryDelay)) {
@@ -296,14 +368,16 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry) {
         mapped_extents.push_back(index);
     }
     co_await release_extents(std::move(mapped_extents));
-    if ((co_await journal_zeros(entry->blocks, entry, kNoDeadline)).ok())
-      co_return (co_await services_.store_trim(id_, {})).is_stored;
+    if ((co_await journal_zeros(entry->blocks, entry, kNoDeadline)).ok()) {
+      set_trim_blocked(false);
+      co_return co_await replace_stored_trim(next_trim);
+    }
     set_trim_blocked(true);
   }
   co_return false;
 }
 
-Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, TimePoint deadline) {
+Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, RequestDeadline deadline) {
   if (!co_await wait_for_writes(ticket.changed, [&] { return ticket.has_turn(); }, deadline))
     co_return context_.make_wait_error("earlier zero writes");
   // Zeros count as dirty data, and leave most of that budget to the writes.

@@ -14,6 +14,7 @@ class RowLocksTest : public testing::Test {
   struct ModelFence {
     std::set<uint64_t> rows;
     std::unique_ptr<RowLocks::Fence> fence;
+    bool has_listed_rows = false;
     bool admits_destages = false;
     bool has_delayed_destage = false;
     std::set<uint64_t> blocking_batches;
@@ -44,6 +45,7 @@ class RowLocksTest : public testing::Test {
     const std::vector<uint64_t> rows = listed_rows.empty() ? draw_rows(range, 1) : listed_rows;
     ModelFence& model = fences.emplace_back();
     model.rows = {rows.begin(), rows.end()};
+    model.has_listed_rows = !listed_rows.empty();
     model.fence = std::make_unique<RowLocks::Fence>(locks, range, listed_rows);
     for (const ModelBatch& batch : batches) {
       if (have_common_row(batch.rows, model.rows)) model.blocking_batches.insert(batch.id);
@@ -54,6 +56,7 @@ class RowLocksTest : public testing::Test {
     std::vector<uint64_t> rows = draw_rows({0, kRowCount + 64}, 30);
     std::set<uint64_t> expected_rows(rows.begin(), rows.end());
     std::set<uint64_t> expected_unfenced_rows = expected_rows;
+    std::erase_if(expected_unfenced_rows, [this](uint64_t row) { return delayed_rows.contains(row); });
     for (ModelFence& model : fences) {
       for (const uint64_t row : rows) {
         if (!model.rows.contains(row)) continue;
@@ -61,10 +64,12 @@ class RowLocksTest : public testing::Test {
         if (model.admits_destages) continue;
         expected_rows.erase(row);
         model.has_delayed_destage = true;
+        if (model.has_listed_rows) delayed_rows.insert(row);
       }
     }
+    for (const uint64_t row : expected_rows) delayed_rows.erase(row);
     std::vector<uint64_t> unfenced_rows = rows;
-    locks.erase_fenced_rows(unfenced_rows);
+    locks.erase_fenced_rows(unfenced_rows, TimePoint());
     EXPECT_TRUE(std::ranges::equal(unfenced_rows, expected_unfenced_rows));
     batches.push_back({++last_batch_id, expected_rows, std::make_unique<RowLocks::BatchLock>(locks, rows)});
     EXPECT_TRUE(std::ranges::equal(rows, expected_rows));
@@ -96,6 +101,7 @@ class RowLocksTest : public testing::Test {
   RowLocks locks;
   std::vector<ModelFence> fences;  // In the order of their creation.
   std::vector<ModelBatch> batches;
+  std::set<uint64_t> delayed_rows;
   uint64_t last_batch_id = 0;
 };
 
@@ -114,6 +120,22 @@ TEST_F(RowLocksTest, OverlappingFencesAndBatchesAgreeWithTheModel) {
     }
     check_fences();
   }
+}
+
+TEST_F(RowLocksTest, TurnOfADestageThatDoesNotReturnEnds) {
+  {
+    const RowLocks::Fence fence(locks, {0, 2}, {1});
+    std::vector<uint64_t> rows = {1};
+    const RowLocks::BatchLock lock(locks, rows);
+  }
+  const auto list_unfenced_rows = [this](Duration delay) {
+    std::vector<uint64_t> rows = {0, 1};
+    locks.erase_fenced_rows(rows, TimePoint(1s) + delay);
+    return rows;
+  };
+  EXPECT_EQ(list_unfenced_rows({}), std::vector<uint64_t>({0}));
+  EXPECT_EQ(list_unfenced_rows(RowLocks::kDestageTurnDuration - 1ns), std::vector<uint64_t>({0}));
+  EXPECT_EQ(list_unfenced_rows(RowLocks::kDestageTurnDuration), std::vector<uint64_t>({0, 1}));
 }
 
 }  // namespace

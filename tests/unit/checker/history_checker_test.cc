@@ -24,8 +24,8 @@ class HistoryCheckerTest : public testing::Test {
   void advance_time(Duration duration) { time_ += duration; }
 
   int64_t send_request(RequestType type, uint64_t first_sector, uint64_t sector_count) {
-    add_event(RequestEvent{++last_id_, type, 0, first_sector * kHistorySectorSize, sector_count * kHistorySectorSize,
-                           address_index_, connection_id_});
+    add_event(RequestEvent{++last_id_, type, volume_index_, first_sector * kHistorySectorSize,
+                           sector_count * kHistorySectorSize, address_index_, connection_id_});
     return last_id_;
   }
   int64_t send_write(uint64_t first_sector, uint64_t sector_count) {
@@ -63,6 +63,7 @@ class HistoryCheckerTest : public testing::Test {
 
   std::string text_;
   // Of the next request.
+  uint32_t volume_index_ = 0;
   uint32_t address_index_ = 0;
   uint64_t connection_id_ = 0;
 
@@ -389,10 +390,56 @@ TEST_F(HistoryCheckerTest, CatchesCopyThatRestartsUnderNewUuidWithoutReset) {
   EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kCheckpointRegression));
 }
 
+TEST_F(HistoryCheckerTest, SnapshotHasEachConcurrentWriteWholeOrNotAtAll) {
+  const int64_t old_write = add_write(0, 32);
+  add_event(SnapshotStartEvent{0});
+  add_write(0, 8);
+  const int64_t included_write = add_write(8, 8);
+  const int64_t torn_write = send_write(16, 16);
+  add_event(VolumeEvent{1, kMiB, "a/snapshot"});
+  add_event(CopyEvent{1, 0});
+  add_reply(torn_write);
+  volume_index_ = 1;
+  add_read(0, {{8, old_write}, {8, included_write}, {8, torn_write}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+  add_read(24, {{8, old_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kTornWrite));
+}
+
+TEST_F(HistoryCheckerTest, SnapshotHasTheEarlierWritesAndNoLaterOne) {
+  add_write(0, 8);
+  add_event(SnapshotStartEvent{0});
+  add_event(VolumeEvent{1, kMiB, "a/snapshot"});
+  add_event(CopyEvent{1, 0});
+  const int64_t later_write = add_write(0, 8);
+  volume_index_ = 1;
+  add_read(0, {{8, kZeroSector}});
+  add_read(0, {{8, later_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kUnexpectedZeros, ViolationKind::kStaleRead));
+}
+
+TEST_F(HistoryCheckerTest, CloneIsIndependentAndRollbackUndoesWrites) {
+  const int64_t shared_write = add_write(0, 16);
+  add_event(VolumeEvent{1, kMiB, "clone"});
+  add_event(CopyEvent{1, 0});
+  const int64_t undone_write = add_write(0, 8);
+  volume_index_ = 1;
+  add_read(0, {{16, shared_write}});
+  add_event(CopyEvent{0, 1});
+  const int64_t clone_write = add_write(8, 8);
+  volume_index_ = 0;
+  add_read(0, {{16, shared_write}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+  add_read(0, {{8, undone_write}});
+  add_read(8, {{8, clone_write}});
+  EXPECT_THAT(get_violations(), ElementsAre(ViolationKind::kStaleRead, ViolationKind::kStaleRead));
+}
+
 TEST_F(HistoryCheckerTest, RejectsMalformedLines) {
   const std::string prefix = text_;
   for (const char* line : {"x", "0 note early", "9000000 ok 7", "9000000 write 1 0 1048576 512 0 0",
-                           "9000000 write 1 5 0 512 0 0", "9000000 read 1 0 0 100 0 0", "9000000 load 0 1 2"}) {
+                           "9000000 write 1 5 0 512 0 0", "9000000 read 1 0 0 100 0 0", "9000000 load 0 1 2",
+                           "9000000 copy 0 0", "9000000 copy 0 1", "9000000 snapshot_start 1"}) {
     text_ = prefix + line + "\n";
     EXPECT_THAT(get_message(check_text().status()), HasSubstr("line 2")) << line;
   }

@@ -360,8 +360,8 @@ ECVOL_COROUTINE_TEST_P(DiskContractTest, OwnedBufferIsWrittenInOrderAndReleased)
     write.vectors = {{write.buffer.data(), 3 * kBlockSize}, {write.buffer.data() + 3 * kBlockSize, 97 * kBlockSize}};
     write.buffers = write.vectors;
     write.prevents_merging = prevents_merging;
-    const std::shared_ptr<const void> owner = std::make_shared<int>();
-    write.buffer_owner = &owner;
+    std::shared_ptr<const void> owner = std::make_shared<int>();
+    write.lend_buffers([&owner](std::span<const iovec>) { return owner; });
     EXPECT_EQ(co_await write.execute_on(*connection), kOk);
     EXPECT_EQ(owner.use_count(), 1);
     TestRequest read(kRead, kMiB, content.size());
@@ -376,7 +376,7 @@ ECVOL_COROUTINE_TEST_P(DiskContractTest, OwnedBufferOfAHungDiskIsNotReused) {
   test.backend->set_hung(true);
   const auto write = std::make_shared<TestRequest>(kWrite, 0, kMiB, 2);
   std::shared_ptr<const void> owner(write.get(), [write](const void*) { write->fill_buffer(kReusedValue); });
-  write->buffer_owner = &owner;
+  write->lend_buffers([&owner](std::span<const iovec>) { return owner; });
   connection->submit(*write);
   EXPECT_EQ(co_await write->wait_for_code(kHoldDuration), kDeadlineExceeded);
   connection.reset();

@@ -23,9 +23,13 @@ struct TestRequest final : DiskRequest {
     buffers = vectors;
   }
 
+  void lend_buffers(BufferRetainer buffer_retainer) {
+    retainer = std::move(buffer_retainer);
+    retain_buffers = &retainer;
+  }
   // Replaces the buffers by blocks with their content.
   TestRequest& lend_blocks() {
-    lends_blocks = true;
+    lend_buffers(retain_blocks);
     for (iovec& vector : vectors)
       vector.iov_base = blocks.emplace_back(Block::copy_from(static_cast<uint8_t*>(vector.iov_base))).data();
     return *this;
@@ -59,6 +63,7 @@ struct TestRequest final : DiskRequest {
   AlignedBuffer buffer;
   std::vector<iovec> vectors;
   std::vector<Block> blocks;
+  BufferRetainer retainer;
   std::optional<Status> result;
   Notifier completed;
   uint64_t progress_count = 0;

@@ -35,7 +35,17 @@ TEST_P(ChecksumRecordTest, FullLogLeavesEveryStepItsRowsAndFreesNoUnmergedChange
     record.advance_merge(layout, visit_sequences[step % step_count]);
     ASSERT_TRUE(record.is_valid(layout));
     ASSERT_LE(record.log_tail, visit_sequences[(step + 1) % step_count]);
+    const std::vector<uint64_t> tails = record.list_section_tails(layout);
+    for (uint64_t index = 0; index < step_count; ++index)
+      ASSERT_LE(tails[index / geometry.get_section_step_count(layout)], visit_sequences[index]);
   }
+}
+
+TEST_P(ChecksumRecordTest, SectionNeedsNoRowFromBeforeItsLastCompleteVisit) {
+  for (uint64_t step = 0; step < 2 * step_count; ++step) record.advance_merge(layout, record.log_head++);
+  const std::vector<uint64_t> tails = record.list_section_tails(layout);
+  for (size_t section = 0; section < tails.size(); ++section)
+    EXPECT_EQ(tails[section], step_count + section * geometry.get_section_step_count(layout));
 }
 
 TEST_P(ChecksumRecordTest, MergeAloneMakesNoFurtherStepDue) {

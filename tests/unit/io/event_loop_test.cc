@@ -168,11 +168,13 @@ TEST(EventLoopTest, SendsRequestsBeforeRepliesInEachIteration) {
   EXPECT_TRUE(wait_until([&] { return loop.run_function([&] { return calls; }) == "QrQrQr"; }));
 }
 
-TEST(EventLoopTest, SubmitsRingOperationsBeforeTheBatchHandlers) {
-  struct Probe final : RingOperation, BatchHandler {
+TEST(EventLoopTest, SubmitsRingOperationsBeforeItRunsSharedTasks) {
+  struct Probe final : RingOperation, BatchHandler, SharedTask {
     void complete_operation(int /*result*/) override { is_complete = true; }
+    void process_batch() override { EventLoop::get_current().add_shared_task(*this); }
     // The submission itself closes the descriptor.
-    void process_batch() override { was_submitted = fcntl(descriptor, F_GETFD) < 0; }
+    void run_on_any_thread() override { was_submitted = fcntl(descriptor, F_GETFD) < 0; }
+    void finish_on_owner_thread() override {}
     int descriptor = -1;
     bool was_submitted = false;
     std::atomic<bool> is_complete = false;

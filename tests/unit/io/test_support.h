@@ -27,6 +27,9 @@ template <typename Predicate>
 // An event loop thread that the test's thread calls into.
 class TestLoop {
  public:
+  TestLoop() : TestLoop(EventLoopOptions()) {}
+  explicit TestLoop(EventLoopOptions options) : thread_(EventLoopThread::start({.loop = std::move(options)}).value()) {}
+
   EventLoop& get_loop() const { return thread_->get_loop(); }
   template <typename T>
   std::future<T> start_task(Task<T> task) {
@@ -42,7 +45,7 @@ class TestLoop {
   }
 
  private:
-  std::unique_ptr<EventLoopThread> thread_ = EventLoopThread::start().value();
+  std::unique_ptr<EventLoopThread> thread_;
 };
 
 class TemporaryDirectory {

@@ -36,6 +36,10 @@ class MemoryExport final : public NbdExport {
     if (force_unit_access) ++sync_count;
     co_return Status();
   }
+  Task<Status> write_block(uint64_t offset, const Block& block, bool force_unit_access) override {
+    retained_blocks.push_back(block);
+    return NbdExport::write_block(offset, block, force_unit_access);
+  }
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool /*force_unit_access*/) override {
     ECVOL_CO_RETURN_IF_ERROR(co_await start_request(offset, length));
     std::fill_n(&content_[offset], length, 0);
@@ -67,6 +71,7 @@ class MemoryExport final : public NbdExport {
     released_.notify_all();
   }
 
+  std::vector<Block> retained_blocks;  // Belongs to the executor.
   std::atomic<size_t> started_count = 0;
   std::atomic<size_t> sync_count = 0;
   std::atomic<ErrorCode> result_code = ErrorCode::kOk;

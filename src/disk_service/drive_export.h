@@ -1,4 +1,4 @@
-// Executes the requests of one NBD connection on a connection to a local drive.
+// Executes the requests of one NBD connection on a local drive, or on a decoded member.
 #pragma once
 
 #include "engine/disk/disk.h"

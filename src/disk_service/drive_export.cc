@@ -1,4 +1,4 @@
-#include "diskd/drive_export.h"
+#include "disk_service/drive_export.h"
 
 #include "io/connection_log.h"
 
