@@ -43,8 +43,21 @@ An independent test showed that one old snapshot beside nightly backups keeps ev
 
 After a takeover the merge starts a new extent, because finding the end of a sealed log would invalidate its index. It does not know of rebuilds, and only pauses for half of its time.
 
+## A full target
+
+A send reserved nothing. In a full set its writes made the last complete backup expire, and the new one then lacked the extent for its snapshot.
+
+| Option | Result |
+|---|---|
+| Raise the target's reserve during the send | An interrupted send would leave the operator's setting changed. |
+| **Count the allocated blocks that the copy overwrites, and refuse before the first write** | Chosen. The count is skipped if the whole volume would fit. It is an upper bound, and other writers can still take the space. |
+
+A full target therefore stops the nightly backups with an error, instead of shortening their retention.
+
 ## Wrong guesses
 
+- `--to https://...` was documented without an agent, and could not work by default: such a set refuses NBD clients without TLS. A wildcard listener was even taken for this machine's. The command now asks for `--to-address` first.
+- A backup kept its source's name, also in another set of the same fleet. An agent opened it while the source's set failed over.
 - The count of a rollback's extents left one block of each spare. The simulator has extents of two blocks, and the first random runs with a compaction divided by zero.
 - `backup --all` was one atomic creation, so one volume at its limit stopped every backup. A refusing volume is now left out.
 - A rollback that was repeated just after a kill was refused, because the first call still ran. It now waits.
@@ -59,3 +72,17 @@ After a takeover the merge starts a new extent, because finding the end of a sea
 | Incremental send of 200,000 blocks, s | 18.5 | 23.7 |
 | Rollback of 200,000 blocks, s | 5.7 | 8.1 |
 | First writes/s of one client: no snapshot, bookmark, snapshot | 27,000, 27,000, 16,000 | 23,000, 20,000, 12,000 |
+
+A profile showed 1.2 s of the controller's time and about 1 s of the command's in loops over one flag for each block of the 256 GiB. With a search for the end of each run, and masks that are combined by words,
+a send without any change took 0.64, 0.49 and 0.24 s instead of 2.74, 3.12 and 3.06 s (alternately, 2+1, at a load of 60). A sorted list of the changed blocks was rejected: 64 full logs would block a lane's thread for the sort.
+
+The rest of that profile is flat. A scattered block takes four NBD requests, on one lane of each set. On a quiet machine, one run then gave:
+
+| | Result |
+|---|---|
+| Full send of 2 GiB | 4.9 s |
+| Incremental send of 200,000 blocks, with its verification | 3.6 s, or 55,000 blocks/s. **It misses the target.** |
+| Rollback of 200,000 blocks | 1.9 s, or 104,000 blocks/s. Its code is unchanged, so the earlier miss was the machine's load. |
+| First writes/s of one client: no snapshot, bookmark, snapshot | 108,000, 85,000, 54,000 |
+
+The target's writes are first writes after a snapshot, so they alone limit a send to about that rate.

@@ -77,6 +77,7 @@ Thousands a second under the healthy main load, from the sockets' counters:
 - **The merge can fall behind in an overload, and the cause is unknown.** It needs about 1.7 regions for 1,000 writes, and reached 1.07 and 0.80 at 84a2f427 while other processes shared the CPUs.
   The guess was that its rows wait behind tenants' home writes. With 400,000 writes/s offered for 14 s, it reached 1.63, and 1.68 when the table's rows overtook that queue (one run each, with 5.5 and 1.1 CPUs of steal).
   So that overload did not starve it, and the overtaking is not merged. Two simulator tests also failed with it.
+  A second attempt, on top of [the even rounds](home-write-rounds.md), failed its own test and one of hung sectors, and was dropped unmeasured.
 - **Commands are 44% of the rest**, and an update in place needs six. The seventh, the table read, costs about 5 µs with its CRC and its reader. The default cache avoids 42% of them once it is full, and half of the memory would avoid 84%.
   Checking the old block only at the merge would avoid them all, but a corrupt block would spoil both parities for up to seven minutes, against P6.
 - The 10 µs of bookkeeping are cache misses in about 40 functions, none above 1.4 µs. A batch passes 2 MB of blocks through the processor's cache between two uses of its own structures.

@@ -104,3 +104,37 @@ The third row also raised the worst rate on the long link from 0.31 to 0.50 of t
 
 Receiving large writes directly into the disk's mapped file. It would save one copy of an eleventh of the rebuild's bytes, and a lost connection
 would tear a sector, which the disk's contract forbids.
+
+## One set of rules for local and remote disks
+
+The pacer spaced its reads only on local drives, and allowed six windows for each thread there and two elsewhere. It now spaces all reads and allows four. Only the largest window, which it gets as an input, still depends on the transport.
+The stand-in under the uniform load, by [this method](idle-decoding.md#method), as GB/s; write p99 in ms:
+
+| Variant | Emerald Rapids | Zen 3, with up to 0.3 CPUs of steal and before the even home write rounds |
+|---|---|---|
+| Two windows, no spacing | 2.13, 1.86, 1.79, 1.86, 1.55; 1.64, 1.31, 1.21, 1.11, 1.28 | 0.83, 0.64; 2.8, 2.6 |
+| **Four windows, spaced** | 2.24, 2.35, 1.80, 1.70, 1.63; 1.03, 0.93, 1.21, 1.00, 1.18 | 0.89, 0.83; 2.8, 2.6, with each disk pinned to a CPU |
+
+The spacing exposed a weakness in the simulator: a measurement of the baseline with 15 requests was discarded, and a stale baseline then lasted for another 4 s. A measurement now waits up to 100 ms for 16.
+
+## The goal and the sockets
+
+The controller's own write p99 was 0.70 to 0.85 of the clients' on Emerald Rapids, and about 0.65 on Zen 3. So a pacer that steered to the goal let the clients miss it.
+It now steers to three quarters. On local drives that [cost no rate](idle-decoding.md#each-change-by-itself). The stand-in then had 1.94, 2.27, 1.73, 1.40 and 1.75 GB/s at 0.87, 0.90, 0.97, 1.00 and 0.90 ms, in turn with the table above.
+Allowing only 1.3 times the baseline gained nothing further.
+
+## A set that is saturated before the rebuild
+
+A backlog suspended the share for its first 36 s, so a short rebuild or catch-up on a saturated set ran at 0.05 GB/s, although no suspension could clear that backlog.
+After 2 s of backlog without any window, the share now begins in force. During a backlog it is twice as large, because it is suspended for the other half of the time.
+
+| `saturated` on Zen 3, one rebuild each | GB/s | Of the idle rate | Writes/s |
+|---|---|---|---|
+| Local drives, the former share in force; with the emulator's sequential copy | 0.38 | 0.15 | 300,000 |
+| Twice that share | 0.58 | 0.22 | 265,000 |
+| Three times | 0.62 | 0.23 | 290,000 |
+| **The present rule**, on the unchanged bed, with up to 1.2 CPUs of steal | 0.62, 0.61 | 0.30 | 242,000 |
+| The present rule on the stand-in | 0.22 | 0.10 | 275,000 |
+
+**A rebuild of over 36 s averages half of these rates, and the stand-in misses the quarter even at first.** Why it stays below its share there was not traced.
+A share that is never suspended would let the queues of an open-loop load near the set's capacity grow for the whole rebuild.

@@ -25,7 +25,15 @@ pause, and no wrong result. A controller that has handed the set over is demoted
 after a minute, and return the set every minute to a controller that its clients cannot reach.
 
 An independent test found that a restart ends that demotion while the controller may still be cut off, and that the failback then pauses the guests for 6.5 s.
-Requiring a recent contact of a client at the standby would prevent that, but agents do not promise to ask standbys while their controller answers. It is not built.
+
+| Evidence that the clients reach a standby | Outcome |
+|---|---|
+| The sweeps that agents already send | Rejected. A search ends its other attempts when the active controller answers. |
+| One recent contact | Rejected. If some hosts reach the standby, it keeps the set, and the others wait for ever. A set without agents would never fail back. |
+| **As many hosts as at the active controller** | Chosen. Each listener asks every controller for its readiness every 10 s, and a controller counts the addresses of the last 25 s. |
+
+A count, unlike a list, shows no address on the monitoring listener. It is equal by accident only if another host reaches the standby and not the active controller.
+A ready controller that too few hosts reach also blocks the failback to the ranks after it, because it would be the first to take over.
 
 ## A controller that its clients cannot reach
 

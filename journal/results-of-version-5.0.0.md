@@ -112,3 +112,55 @@ The skewed load still has stalls of 25 to 60 ms, whose cause is unknown.
 |---|---|---|---|
 | Uniform | 1.34, 2.17, 2.14 | 6.0, 1.02, 1.02 | 0.82, 6.4, 13 |
 | Skewed | 1.33, 1.97, 2.41 | 310, 3.5, 1.11 | 277, 1.1, 0.59 |
+
+## The final code
+
+cc96746 ran on Emerald Rapids, with nothing else on the virtual machine. Every run ended with a read-back without two members. No request failed, and no block was wrong.
+
+```
+ecvol-bench run [--local-drives] --healthy 3s --cycles 7s --duration 3s --scenarios rebuild
+```
+
+The first series on local drives was not quiet, so it was repeated. A third one asked whether a lower latency goal costs rate.
+
+| Local drives | Withheld CPUs | Uniform: GB/s | Write p99, ms | Skewed: GB/s | Write p99, ms |
+|---|---|---|---|---|---|
+| First series | 0.25 | 1.15, 2.49, 2.52 | 3.28, 0.82, 0.82 | 2.56, 2.47, 2.42 | 1.57, 1.31, 1.18 |
+| Second series | 0.01 | 2.23, 2.31, 2.53 | 0.85, 0.87, 0.84 | 2.91, 2.69, 2.46 | 0.72, 0.84, 1.18 |
+| `pacer.latency_goal=700us` | 0.005 | 2.26, 2.47, 2.46 | 0.74, 0.69, 0.71 | 2.61, 2.44, 2.65 | 0.85, 0.87, 0.74 |
+
+The second series meets the target with both distributions, but four of the six skewed runs with default settings miss 1 ms, and their healthy p99 of 0.44 to 0.50 ms suggests that the host did not cause that.
+The lower goal cost no rate here. The default stayed, because slower processors yield to the goal for half of the time already, and were not measured with a lower one.
+
+On the stand-in, 4.0.0 and cc96746 alternated. Only the last pair was quiet.
+
+| Stand-in | Withheld CPUs | Uniform: GB/s | Write p99, ms | Skewed: GB/s | Write p99, ms |
+|---|---|---|---|---|---|
+| 4.0.0 | 0.44, 1.41, 0.00 | 1.15, 0.81, 1.08 | 4.7, 6.6, 1.51 | 1.02, 0.93, 1.13 | 13.4, 11.5, 2.88 |
+| cc96746 | 1.02, 0.05, 0.00 | 0.58, 1.08, 1.27 | 29.9, 1.44, 1.28 | 1.04, 1.18, 1.47 | 2.82, 2.56, 1.41 |
+
+That pair gives 1.18 and 1.30 times the rate, at 0.85 and 0.49 times the p99. **The stand-in's target of 1.4 times at 0.6 is missed.** Its packets fell by only 15%, from 1.1 million a second, and no change cut the system calls of a disk connection.
+
+## Further scenarios
+
+The final code ran three times on Zen 3, whose host withheld 4.4, 0.75 and 0.39 CPUs, so **no run was quiet.** No request failed, and no block was wrong. A figure in bold misses its target in every run.
+
+```
+ecvol-bench run --runs 1 --local-drives --healthy 3s --cycles 5s --duration 3s --distributions uniform --scenarios NAME,...
+```
+
+| Scenario | Runs |
+|---|---|
+| `idle_rebuild`, GB/s | **1.09, 1.96, 1.88**, with over 90% of the emulator's completions late |
+| `sustained`, writes/s | **55,000, 291,000, 266,000** |
+| `queue_depth_one`, p50, µs | 88, 66, 88 |
+| `hot_volume`, writes/s | 176,000, 185,000, 202,000 |
+| `sequential_write`, GB/s | **3.28, 3.86, 3.77** |
+| `sequential_read`, GB/s | **6.8, 6.7, 7.3** |
+| `bursts`: GB/s; write p99, ms | **0.62, 0.68, 1.14; 78, 17, 42** |
+| `boot_storm`: write p99, ms; read p99, s | 772, 9.2, 5.9; 1.8, 0.9, 0.8 |
+| `saturated`, of the idle rate | 0.25, 0.28, 0.29 |
+| `cpu_gaps`, write p99, ms | **23, 10, 8.0** |
+
+The others were last measured on [4.0.0](results-of-version-4.0.0.md) or [2.0.0](results-of-version-2.0.0.md).
+A write at queue depth 1 on the stand-in became about 5 µs slower between 0660d5c8 and 3a6e8753, and the cause is not traced.

@@ -34,6 +34,20 @@ in most danger. A unit test rebuilds each of 14 servers in two orders without a 
 
 A set ignores the others after it has waited for `server_timeout`, because a set may be unable to use its assigned drive.
 
+## The file does not know the borrowed drives
+
+A set's `disks` are its first members. An independent test found two outages from that, both for a controller without a record of its set:
+
+- A bay of set0 got a new drive, which set1 borrowed. A reinstalled controller of set0 then saw two sets and served neither, and `fleet status` still exited with 0.
+- `fleet plan` put a new set on a drive that set0 had borrowed. The new set's controllers joined set0, and one took it over on a port that no agent asks. Writes stopped for 6.5 s.
+
+| Option | Outcome |
+|---|---|
+| `fleet plan` draws the UUID, and the file has it | Rejected. A second `fleet format` on replaced drives would create another set with the same UUID, and the same identities of volumes. |
+| **Ask the set's other controllers at the start, or else take the set on k or most of the listed disks** | Chosen. The first works however many members have moved, and the second while no controller serves. A majority alone failed where `disks` also lists many blank drives. |
+
+`fleet plan` now asks the sets for their members, and `fleet status` fails for a controller that is down or unavailable.
+
 ## Left out
 
 - **Slowing the rebuilds of safer sets.** By the computed link limits at the peak, one rebuild alone reaches 0.50 GB/s and each of twelve 0.45. Holding eleven back would gain the twelfth 10%.

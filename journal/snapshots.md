@@ -44,6 +44,18 @@ Every run carried 150,000 writes/s. The rebuild meets its target of 0.7 times th
 - The tenants' read p99 is 1 to 2.3 ms in the healthy phase, and a first write contains such a read. So the extra disk traffic costs more than the serial read alone. It was not determined where those reads queue.
 - A p99 of 1.2 times needs an acknowledgement that waits for no read, which is the saver. The journal's key block for each write could go too, if a record's descriptor could carry a key.
 
+A later run of version 5.0.0, before the home writes went in even rounds, had `--healthy 3s --cycles 2s` and a timer profile:
+
+| | Without snapshots | With them |
+|---|---|---|
+| Rebuild, GB/s | 1.75 | 1.82 |
+| Write p99 during it, ms | 0.97 | 1.54 |
+| Healthy write p99, ms | 0.57 | 1.31 |
+| Healthy read p99, ms | Not printed | 0.72 |
+
+The healthy p99 is now the sum of a plain write's and a read's. The undo log's functions have 2% of the foreground threads' samples, and those threads still poll for about 30% of their time.
+So less CPU time cannot reach 1.2 times, and the write path was left as it is. The saver remains the only known way.
+
 At the real size (sparse 10+2 × 7.68 TB, 300 empty volumes of 200 GB, no tenant load, a machine load of 50), three runs of the commands took 0.08 to 0.09 s for `create --all`, 0.03 to 0.04 s for one volume,
 and 0.04 to 0.05 s for the group's deletion. The length of a group's hold, the load of a large index and a set without snapshots against the commit before them were not timed.
 
@@ -57,6 +69,22 @@ No wrong answer, and two ways to exceed the bound on a request's time.
 [A third one](bugs/write-waits-for-several-expiries.md) is open.
 
 Two mutations survived their first tests. The proof of a trim's keys was masked by the proof of the release that follows it. A group's hold never mattered, because the simulator delivers all cuts before any later write.
+
+## Rollback, bookmarks and clones under random faults
+
+| Check | How | Result |
+|---|---|---|
+| The simulator's rollbacks | The volume's history takes the snapshot's versions. Ids of writes are not reused, so a block that keeps later data matches nothing. | 3,000 seeds finished 8,604 rollbacks, and 172 calls left one started with an error. No seed failed. |
+| Its dirty bitmaps | A snapshot's data in an unchanged run counts as a read of the earlier snapshot or bookmark. That also decides the writes that were concurrent with a bookmark. | No seed failed. |
+| Its compactions | They follow the deletions, which now come in bursts. | A probe counted 642 merges that moved keys in 300 seeds. |
+| The campaign | Every other scratch volume gets a snapshot under load, a rollback, a clone and a flattening. In the checker's copy, a write that was concurrent with the snapshot counts as failed. | About seven such cycles in 45 s, and no violation |
+
+Three temporary faults showed that the random runs can fail: a bitmap that omits its last log, a rollback that skips zeros, and a merge that moves no key. Each failed 10 or 11 of 30 seeds, of which about half have snapshots.
+
+A rollback of these small volumes takes one call, so only the directed tests continue one that has not failed. The simulator deletes a volume whose rollback has an unknown outcome (33 times in those seeds).
+The campaign stops reading a snapshot once more than p members are faulty, because it cannot tell which blocks N10 has then given up.
+
+While 60 logs of 8 MiB on each disk are freed, another volume's slowest request takes 17 ms of the 245 ms that the simulated disks spend on zeros. That is one step of the zeroing.
 
 ## Not built
 

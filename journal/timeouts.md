@@ -44,3 +44,22 @@ blocked, and whether the controller may have caused the losses itself. `ExpiryRu
 A request that has waited in the server gets at least a quarter of `io_timeout` in the engine unless it is blocked. Otherwise the backlog of an outage would fail on a healthy set.
 
 **Cost.** A request that an outage and slow disks have delayed by 4.5 s together now fails, where it used to succeed late.
+
+## One history for each request
+
+Ten of 25,000 random runs on cd0e5467 had a reply of 0.51 to 0.62 s, against the simulator's bound of 0.5 s. A model traced each one.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 97005195, 97006809, 97208624 | More than p disks were silent for 0.13 to 0.2 s. The controller counted only the time after it had ended their sessions, which was below `absence_timeout`, and forgot the outage as a reconnection. | An outage starts with the last answer of the member that exceeded p. |
+| 97100510 | A write waited for an earlier one that failed at a damaged row, and then in the zeroing queue, which knew nothing of that. | `RequestDeadline` carries the time of the request's last blockage through all its waits, and to the writes that wait for it. |
+| 97205297, 97209562 | [Repairs starved a destage](bugs/repairs-starve-a-destage.md) until the journal was full. | The destage gets a turn. |
+| 97101645, 97101691, 97104213, 97204976 | One disk took 50 ms for each media error, and could not be avoided. A snapshot's read loaded the keys of up to ten extents in turn, or a write [waited for freed extents](bugs/write-waits-for-several-expiries.md). | None in the engine, because at most p members were lost. The simulator suspends its bound during that fault, in a set with snapshots and without excess losses. |
+
+| Option | Verdict |
+|---|---|
+| A plain deadline above all waits | Not built. It would fail the last four requests, against P7. |
+| A flag in place of the time | Not built. A steady stream of overlapping writes would pass it on for ever. |
+| Loading the keys of several extents at once | Not built. It shortens the wait without bounding it, and with checksums a read decodes around such a disk anyway. |
+
+**Wrong guess.** All ten seemed to be of one kind, with one missing bound. Tracing the expiry also showed that it [lost blocks of snapshots](bugs/expired-write-loses-snapshot-blocks.md).

@@ -121,3 +121,20 @@ file in tmpfs. Each figure is the median of three 1 s runs of
 | none | the same with `--write` | 6.2 GB/s | 0.26 + 0.32 s per GB |
 | nvme | `--write` | p50 36 µs, p99 81 µs | both ends poll continuously |
 | nvme | `--poll 0 --class bulk --size 512K --threads 4 --write` | 3.49 GB/s | 0.26 + 0.39 s per GB |
+
+## The stand-in's rebuild, after the even home write rounds
+
+One profile on Emerald Rapids at 0.8 GB/s had 18.5 of the 26 CPUs at work. A rebuilt GB costs about 3.4 core-seconds: 1.1 to copy ten cold sources out of their sockets, 0.7 in `sendfile`, and 0.4 of arithmetic.
+No function of the project had more than 0.4 cores, so the calls and copies were left as they are. The gain came from [the pacer](pacer.md#one-set-of-rules-for-local-and-remote-disks) and the other changes of the write path.
+
+None of these was kept. Each had two or three rebuilds on Zen 3 and one or two on Emerald Rapids, where the host's speed drifted by a third.
+
+| Variant | Result |
+|---|---|
+| Each disk pinned to one CPU, a change of the bed | About 5% more rate, within the spread |
+| Windows of 256 KiB | Up to a fifth more on Emerald Rapids, a tenth less on Zen 3 |
+| A time slice of 0.8 or 0.4 ms for the rebuild threads | Unpaced, up to a tenth more. On Zen 3 the tail rose, and the pacer then gave 0.6 to 0.8 GB/s for 0.85. |
+| Turns of 100 µs for those threads | A write p99 of 2.2 ms for 1.2 |
+| Turns of 64 or 256 KiB; streamed parts of 64 KiB | No gain |
+| 450 to 600 µs between journal records | 1.6 to 2.0 ms for 2.0 to 2.7 in one series on Zen 3, and no gain in two others |
+| Home write rounds of at most 32 blocks | On Zen 3 the destage fell behind, and the p99 was 50 to 110 ms |

@@ -62,3 +62,29 @@ No independent tester has seen the repairs 823dc16 (the move) and 1c49145 (a rev
 - A migration during the move's mirror job once aborted the source QEMU.
 - With the qcow2 arguments of 3.0.0, a start may be refused while a dead writer's connection is half open. Guests that a switch to one writer has fenced may stay fenced on a volume that is shared again.
 - With lost writes on one disk and p dead ones, the checksums once stayed `loading` after the faults had ended.
+
+## The leads in 5.0.0
+
+The outcomes rest on reading the code, unless a test or an experiment is named. "Not repeated" means that no directed attempt was made, and that later sweeps and campaigns have not reported it. It is no disproof.
+
+| Lead | Outcome |
+|---|---|
+| `scrub wait` on a deposed controller | Fixed: it fails when its controller steps down (`test_scrub_wait_fails_when_*`). A wait that starts on a standby still lasts until its timeout. |
+| `disk online INDEX` and offline former disks | Fixed by the mirrors: it brings all disks of the member online. |
+| `disk replace` during a copy | Fixed by the mirrors: `end_copy` keeps the target as a former disk if its rows may be needed. |
+| A discard and a former disk's marks | Fixed by poison: a discard is an intent of the whole row, which reaches each mirror or makes the row dirty on it (M13). |
+| Placeholders as checksum errors after a restart | Such a block distrusts no member (`TablePlaceholderTest.MergeInALaterTermDistrustsNoMember`). It may still be counted. |
+| `rebuild wait` and the old disk's fragments | Disproved within p. Only a source that is out of sync is left with fragments. Its member then returns to sync after the tails have passed them, or keeps the source as `former_address` while p others are lost. |
+| A copy to a disk that misdirects its writes | Not reproduced in the simulator. The copy ends and no request fails. If the superblocks are misdirected too, the member is absent after the switch, and the source has been released. |
+| Cancelled migrations and fences; the start notification; failed opens; the qcow2 arguments of 3.0.0; fences after a switch to one writer | Gone with the writer rule, which [attachments](attachments.md) replace. |
+| Killed backups leak clusters | Gone with that recipe, which `ecvol snapshot` and `ecvol backup` replace. |
+| Rebuilds onto identical disks that wait for a third | The [order of repairs](repair-order.md) is new, and no repair stops (R8, `RepairOrderTest.*`). |
+| Copies to a target with 400 to 700 ms of latency | Applies, and is a [known issue](bugs/slow-copy-target-does-not-switch.md). |
+| A failover drops a pending `copy_finished` | Applies: the pending event is only in memory. The runbook relies on `rebuild wait` and `former_address`, which survive a failover. |
+| A copy that was not adopted, after 64 terms | Applies: the lineage has 64 terms. The runbook requires `adopt` for a copy. |
+| Pauses less than `absence_timeout` apart | Applies, and is part of [the rule](../docs/promises.md#when-a-request-fails): a pause does not age a request. |
+| The advice after a member is erased while p others catch up | Applies: health says that service resumes once the faults are corrected, and does not tell an erased disk from an absent one. |
+| A new volume's errors in a reused extent | Possible as the stated exception for the last free extents. Not repeated. |
+| Consent is asked for twice | Possible by design, because a consent covers only the named records (J16), and the media errors persisted. |
+| Renamed spares during an upgrade, or at an offline member's address | Not repeated. `SpareUseTest.SpareIsFollowedToAnotherListedAddress` covers only a plain restart. |
+| The scrub timeouts of two seeds; the 56 corrupt rows; the trim test under load; the bad block in a 4+1 set; the hung QEMU with TLS; the 539 errors around a pause; the slow double rebuild; the replacement that stayed at 4 KiB; the rebuild without progress in an outage; the discard's timeout; bad blocks after given-up checksums; the aborted source QEMU; checksums that stayed `loading` | Not repeated. Each was seen on an engine before poison, mirrors, the replicated log and the one rule for failures, and left no seed or script that applies to this one. |

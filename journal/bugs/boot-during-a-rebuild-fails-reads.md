@@ -11,7 +11,10 @@
 **Rejected.** Counting only members that are in sync toward a takeover: the operator's commands need a controller, and the rebuilt rows would stay unreadable after a real loss.
 Waiting at every takeover: a restart in a known outage would deny the readable blocks for a minute.
 
-**Cost.** If more than p members fail together with the controller, their remaining blocks are readable only after that time. Disks that stop a lease before their controller make a known outage, after which it does not wait.
+**Cost.** If more than p members fail together with the controller, their remaining blocks are readable only after that time.
 An independent tester (a model) found that a restart during the wait ended it, so the checkpoints now record the wait.
+
+**Second fix.** Disks that stopped a lease before their controller made a known outage, so the next boot did not wait, and guests got `EIO`. An outage now counts as known only after `spare_timeout`.
+A restart in the first minute of a real outage therefore delays the readable blocks too. Waiting always would delete the field, but would delay every restart of a long repair.
 
 **Tests.** `BootTest.*` and `ServiceNotifierTest.ReadinessWaitsForLateDrives*`. The order of the units is checked only by `systemd-analyze verify`, by hand.

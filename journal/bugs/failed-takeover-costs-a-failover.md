@@ -14,9 +14,17 @@ shows that the takeover has failed. The verdict belongs to one disk, term and no
 
 **Second fix.** With p other members unreachable, a commit lacks the very disk that has the promise. So k − 1 confirmations suffice too, if they are at least p + 2, which tolerates one such disk.
 
-**What remains.** With k ≤ p + 2 and p other members unreachable, the controller still steps down. With k = p + 1 the takeover may indeed have its other promises on them, and with k = p + 2 the rejected proof would be needed.
+**Third fix.** With k = p + 2, those k − 1 members are the rejected proof. So the controller stores the refuted term in its checkpoints before it uses the disk, and a takeover that reads it before its first commit stops.
+The two commits share at least two disks, so one disk that loses writes cannot let both succeed. Later takeovers choose a higher term.
+
+| Rejected option | Drawback |
+|---|---|
+| The takeover reads its promises back | It misses a later rollback, and lengthens every takeover. |
+| A takeover uses no disk with a newer checkpoint before its first commit | That is common after a crash, so it changes every takeover. |
+
+**What remains.** With k = p + 1 and p other members unreachable, the takeover may indeed have its other promises on them, so the controller steps down. The [limits](../../docs/promises.md#limits) state that.
 
 **Cost.** A deposed controller that reads only promises stops a quarter of a lease later, or up to two absence timeouts later while its sessions look alive. It answers no read without a lease meanwhile.
 
 **Tests.** `FailoverTest.PromiseOfAFailedTakeoverDeposesNoController` and `FailoverTest.ControllerThatResumes*`. `FailoverTest.OnePromiseOf*` and `FailoverTest.PromiseEndsTheTerm*` guard the safety.
-`FailoverTest.PromiseDeposesNoControllerOfAWideSet*` shows the second fix, and `FailoverTest.PromiseDeposesNoControllerOfANarrowSet*` is the expected failure.
+`FailoverTest.PromiseDeposesNoControllerOfAWideSet*` shows the second fix, and `FailoverTest.PromiseDeposesNoControllerOfANarrowSet*` the third. `FailoverTest.RefutedTakeoverStopsAlthoughItHadKPromises` has the disk that loses its promise.

@@ -12,6 +12,6 @@ With [mirrors](../mirrors.md) the trial checkpoint is gone, because the returnin
 
 **Cost.** Reads of the rebuilt rows wait for the failure of that confirmation, which takes `absence_timeout` if the disk hangs.
 
-**Still open.** If the controller stops before the reverting checkpoint is stored, its successor cannot tell whether the switch has ended on the dead members and the former disk. With k above p + 1 it could, because such a commit includes one of the k − 1 others. That was not tried.
+**Still open.** If the controller stops before the reverting checkpoint is stored, its successor cannot tell whether the switch has ended on the dead members and the former disk. With k above p + 1 it could, because such a commit includes one of the k − 1 others. That was not tried. It would also have to exclude a lease and journal records on the incoming disk and the p absent members.
 
 **Tests.** `FormerDiskFailureTest.RebuiltRowsStayReadableAfterAFailureDuringTheSwitch`. `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` is an expected failure.

@@ -29,13 +29,16 @@ A row without entries is judged by its marks alone, which no test covers.
 A takeover compares that with the current entries, and needs neither block. The trim still waits if an entry is unknown too, because nothing then records the outcome.
 It blocks only requests to its range and further trims that need the catalog.
 
-**Open.** A takeover could commit such a trim, because nothing has read its range, and zero the partial block when it returns. The catalog would need two further states
-for that, before and after the whole blocks are zeroed. This was not built. `UndecidedTrimTest.WholeBlocksAreReadable` is the expected failure.
+**Without the entries, the whole range still failed.** A takeover now commits such a trim, because nothing has read its range, and zeroes each partial block when it returns.
+The catalog has two further states for that, before and after the whole blocks are zeroed. Until the block returns or is discarded, the volume's one stored trim stays taken, so further long trims wait as before.
+So do new snapshots, which would keep the old partial block beside the zeroed ones.
+
+Committing every prepared trim at a takeover would delete the entries and the decision. It was rejected, because any unreadable partial block would then hold those trims and snapshots, and not only one without a checksum.
 
 **Cost.** A long trim inside one extent takes two changes of the catalog more, and one with partial blocks a further one, during which reads of its range wait.
 Later writes to a long trim's range wait for all of it. None of this is measured.
 
-**Tests.** `LongTrimTest.*`. `WithWholeExtentsIsAtomic`, `InsideOneExtentIsAtomic` and `WithPartialBlocksIsAtomic` failed before their fixes. `UndecidedTrimTest.WaitsForThePartialBlock`, `IsAtomicWithAFullVolumeTable` and `IsRefusedWhileTheCatalogIsDamaged` did too.
+**Tests.** `LongTrimTest.*`. `WithWholeExtentsIsAtomic`, `InsideOneExtentIsAtomic` and `WithPartialBlocksIsAtomic` failed before their fixes. `UndecidedTrimTest.WholeBlocksAreReadable`, `IsAtomicWithAFullVolumeTable` and `IsRefusedWhileTheCatalogIsDamaged` did too.
 `FlippedRowTrimTest` and `ZeroedRowTrimTest` read half of a trim without the condition on repair marks, and `OmittedMarkTrimTest` without that on the entry.
-`CheckedTrimTest` reads the range that `UndecidedTrimTest`, without the entries, cannot. `FailsNoSlowWriteOutsideItsRange` failed before its fix.
+`CheckedTrimTest` has the entries, and `RecommittedTrimTest` crashes while the whole blocks are zeroed. `FailsNoSlowWriteOutsideItsRange` failed before its fix.
 The random runs require every trim to be atomic.

@@ -21,3 +21,6 @@ members are lost too. [Without checksums](recover-decodes-half-written-rows.md),
 The tester's script expects that block's old content too, so it failed in 8 of 12 runs, each with one bad block. In the three that were traced, it was the block of the lost record.
 
 **Tests.** `AcceptedJournalLossTest.*` and `AcceptedIntentLossTest.*`. The tests of the data record and of the consent failed before the fix, in an earlier form of their fixture.
+
+**Checked again on cd0e5467.** The script failed in four of four runs, and each time the only bad block was the one that the lost record held. That record had more than p losses, and the runbook says that the writes
+which the operator gives up may become bad blocks. So it breaks no promise.
