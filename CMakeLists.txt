@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(ecvol VERSION 5.0.0 DESCRIPTION "Erasure-coded block device with online rebuild" LANGUAGES CXX)
+project(ecvol VERSION 6.0.0 DESCRIPTION "Erasure-coded block device with online rebuild" LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
