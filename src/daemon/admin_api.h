@@ -11,11 +11,9 @@
 #include "daemon/export_provider.h"
 #include "daemon/http_server.h"
 #include "daemon/request_arguments.h"
+#include "engine/volume/received_volume.h"
 
 namespace ecvol {
-
-// Exists while the volume holds the partial copy of a send. Only the sender interprets it.
-inline constexpr char kSendProgressAttribute[] = "send";
 
 // The attributes that the arguments of volume/create and volume/set ask for.
 VolumeAttributes read_volume_settings(RequestArguments& arguments);
@@ -57,6 +55,7 @@ class AdminApi {
   void add_client_operations();
   void add_attachment_operations();
   void add_snapshot_operations();
+  void add_send_operations();
   void add_disk_operations();
   void add_background_operations();
   void add_process_operations();

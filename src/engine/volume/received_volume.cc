@@ -1,0 +1,60 @@
+#include "engine/volume/received_volume.h"
+
+#include <algorithm>
+#include <array>
+
+namespace ecvol {
+namespace {
+
+constexpr std::array kSendStageNames = {"none", "checking", "copying", "verifying", "unknown"};
+
+}  // namespace
+
+SendStage get_send_stage(const VolumeAttributes& attributes) {
+  if (const auto stage = attributes.find(kSendStageAttribute); stage != attributes.end())
+    return parse_send_stage(stage->second);
+  return attributes.contains(kSendProgressAttribute) ? SendStage::kUnknown : SendStage::kNone;
+}
+
+const char* get_send_stage_name(SendStage stage) {
+  return kSendStageNames.at(static_cast<size_t>(stage));
+}
+
+SendStage parse_send_stage(std::string_view name) {
+  const auto* const entry = std::ranges::find(kSendStageNames, name);
+  return entry == kSendStageNames.end() ? SendStage::kNone : static_cast<SendStage>(entry - kSendStageNames.begin());
+}
+
+bool is_backup_volume(const VolumeInfo& volume) {
+  const auto entry = volume.attributes.find(kReceivedAttribute);
+  return entry != volume.attributes.end() && entry->second == kReceivedBackupValue;
+}
+
+// Under 5.0.0, a guest may have been started on a target that was rolled back. It must survive the upgrade.
+bool is_partial_copy(const VolumeAttributes& attributes, const AttachmentList& attachments) {
+  const SendStage stage = get_send_stage(attributes);
+  return stage == SendStage::kCopying ||
+         (stage == SendStage::kUnknown && std::ranges::none_of(attachments, &Attachment::is_active_writer));
+}
+
+bool is_closed_by_send(const VolumeAttributes& attributes, const AttachmentList& attachments) {
+  return is_partial_copy(attributes, attachments) || get_send_stage(attributes) == SendStage::kVerifying;
+}
+
+Status make_unfinished_send_error(const std::string& volume_name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume {0} is the target of an unfinished send; let that finish or repeat it, roll the volume "
+                    "back, or keep its partial content with `ecvol snapshot abandon-send {0}`",
+                    volume_name);
+}
+
+void erase_send_claim(VolumeAttributes& attributes) {
+  for (const char* key : {kSendTokenAttribute, kSendStageAttribute, kSendProgressAttribute}) attributes.erase(key);
+}
+
+void erase_send_attributes(VolumeAttributes& attributes) {
+  erase_send_claim(attributes);
+  attributes.erase(kReceivedAttribute);
+}
+
+}  // namespace ecvol
