@@ -11,6 +11,14 @@ namespace {
 
 constexpr uint64_t kMaxTransferSize = 256 * kKiB;
 constexpr size_t kQueueDepth = 128;
+// An agent waits up to 20 s for a controller.
+constexpr Duration kConnectTimeout = 30s;
+// Exceeds a failover, during which an agent holds the requests.
+constexpr Duration kReplyTimeout = 60s;
+
+Status make_deadline_error() {
+  return absl::DeadlineExceededError("the timeout has expired; repeat the command to continue the send");
+}
 
 using RangeAction = std::function<Task<Status>(ByteRange)>;
 
@@ -47,19 +55,54 @@ Status process_ranges(EventLoop& loop, std::span<const ByteRange> ranges, const 
 
 }  // namespace
 
+// Closes its client when a timeout expires, which ends the requests. Belongs to the loop.
+class ExportClient::Connection {
+ public:
+  Connection(std::unique_ptr<NbdClient> client, TimePoint deadline) : client_(std::move(client)), deadline_(deadline) {}
+
+  NbdClient& get_client() const { return *client_; }
+
+  template <typename T>
+  Task<T> await_reply(Task<T> request) {
+    if (get_time() >= deadline_) co_return make_deadline_error();
+    if (request_count_++ == 0) start_timer();
+    T result = co_await request;
+    Executor::get_current().cancel_timer(timer_);
+    if (--request_count_ != 0) start_timer();
+    co_return result.ok() || timeout_error_.ok() ? std::move(result) : T(timeout_error_);
+  }
+
+ private:
+  void start_timer() {
+    timer_ = Executor::get_current().start_timer(std::min(deadline_, get_time() + kReplyTimeout), [this] {
+      timeout_error_ = get_time() >= deadline_
+                           ? make_deadline_error()
+                           : make_error(ErrorCode::kUnavailable, "no reply within {} s", to_seconds(kReplyTimeout));
+      client_->close();
+    });
+  }
+
+  const std::unique_ptr<NbdClient> client_;
+  const TimePoint deadline_;
+  size_t request_count_ = 0;
+  TimerId timer_;  // Runs while `request_count_` is positive.
+  Status timeout_error_;
+};
+
 Result<ExportClient> ExportClient::connect(EventLoop& loop, const HostPort& address, const std::string& export_name,
-                                           const std::string& bitmap_name) {
-  // An agent waits up to 20 s for a controller.
+                                           TimePoint deadline, const std::string& bitmap_name) {
+  const Duration timeout = std::min<Duration>(kConnectTimeout, deadline - std::chrono::steady_clock::now());
+  if (timeout <= Duration::zero()) return make_deadline_error();
   NbdClientOptions options{
-      .export_name = export_name, .timeout = 30s, .uses_block_status = true, .bitmap_name = bitmap_name};
+      .export_name = export_name, .timeout = timeout, .uses_block_status = true, .bitmap_name = bitmap_name};
   Result<std::unique_ptr<NbdClient>> client =
       start_with_future(loop, NbdClient::connect(address, std::move(options))).get();
   ECVOL_RETURN_IF_ERROR(client.status());
-  const auto destroy_client = [&loop](NbdClient* pointer) {
+  const auto destroy_connection = [&loop](Connection* pointer) {
     start_with_future(loop, call_on(loop, [pointer] { delete pointer; })).get();
   };
   return ExportClient(loop, export_name, !bitmap_name.empty(),
-                      std::shared_ptr<NbdClient>(client->release(), destroy_client));
+                      std::shared_ptr<Connection>(new Connection(*std::move(client), deadline), destroy_connection));
 }
 
 Status ExportClient::describe_error(const Status& status, ByteRange range) const {
@@ -69,14 +112,16 @@ Status ExportClient::describe_error(const Status& status, ByteRange range) const
 }
 
 Task<Status> ExportClient::run_request(NbdCommand command, ByteRange range, const void* buffer) const {
-  co_return describe_error(co_await execute_request(*client_, command, range.offset, range.length, buffer), range);
+  Task<Status> request = execute_request(connection_->get_client(), command, range.offset, range.length, buffer);
+  co_return describe_error(co_await connection_->await_reply(std::move(request)), range);
 }
 
 Result<BlockMask> ExportClient::read_mask(ByteRange window) const {
   BlockMask mask;
   for (uint32_t position = 0; position < window.length;) {
     const ByteRange range{window.offset + position, window.length - position};
-    const auto descriptors = start_with_future(*loop_, query_block_status(*client_, range)).get();
+    const auto descriptors =
+        start_with_future(*loop_, connection_->await_reply(query_block_status(connection_->get_client(), range))).get();
     ECVOL_RETURN_IF_ERROR(describe_error(descriptors.status(), range));
     for (const nbd::BlockDescriptor& descriptor : *descriptors) {
       const uint32_t end = position + std::min<uint32_t>(descriptor.length, window.length - position);

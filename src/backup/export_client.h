@@ -17,9 +17,14 @@ using BlockMask = std::bitset<kMaxWindowSize / kBlockSize>;
 // Its methods block, and must not be called on `loop`.
 class ExportClient {
  public:
-  // With a `bitmap_name`, read_mask() returns that bitmap.
+  // With a `bitmap_name`, read_mask() returns that bitmap. Requests fail with kDeadlineExceeded at `deadline`, and with
+  // kUnavailable once the server has answered none for a minute.
   static Result<ExportClient> connect(EventLoop& loop, const HostPort& address, const std::string& export_name,
-                                      const std::string& bitmap_name = {});
+                                      TimePoint deadline, const std::string& bitmap_name = {});
+
+  EventLoop& get_loop() const { return *loop_; }
+  // Runs on the loop.
+  Task<Status> run_request(NbdCommand command, ByteRange range, const void* buffer = nullptr) const;
 
   // The allocated or dirty blocks of `window`, which is aligned to blocks.
   Result<BlockMask> read_mask(ByteRange window) const;
@@ -30,10 +35,11 @@ class ExportClient {
                                                   const BlockMask& selected) const;
 
  private:
-  ExportClient(EventLoop& loop, std::string name, bool is_bitmap, std::shared_ptr<NbdClient> client)
-      : loop_(&loop), name_(std::move(name)), is_bitmap_(is_bitmap), client_(std::move(client)) {}
+  class Connection;
 
-  Task<Status> run_request(NbdCommand command, ByteRange range, const void* buffer = nullptr) const;
+  ExportClient(EventLoop& loop, std::string name, bool is_bitmap, std::shared_ptr<Connection> connection)
+      : loop_(&loop), name_(std::move(name)), is_bitmap_(is_bitmap), connection_(std::move(connection)) {}
+
   Task<Status> copy_range(const ExportClient& source, ByteRange range, uint64_t& written_size) const;
   Task<Status> compare_range(const ExportClient& other, ByteRange range, std::optional<uint64_t>& offset) const;
   Status describe_error(const Status& status, ByteRange range) const;
@@ -41,7 +47,7 @@ class ExportClient {
   EventLoop* loop_;
   std::string name_;
   bool is_bitmap_;
-  std::shared_ptr<NbdClient> client_;
+  std::shared_ptr<Connection> connection_;
 };
 
 }  // namespace ecvol

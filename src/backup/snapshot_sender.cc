@@ -92,7 +92,8 @@ class SnapshotSender {
     ECVOL_RETURN_IF_ERROR(target_.admin
                               .send_request("snapshot/finish-send", {{"volume", target_volume_.at("identity")},
                                                                      {"id", pending.at("id")},
-                                                                     {"name", options_.snapshot_name},
+                                                                     {"name", get_copy_name()},
+                                                                     {"creator", options_.creator},
                                                                      {"origin", snapshot_.at("id")}})
                               .status());
     ECVOL_RETURN_IF_ERROR(record_progress(""));
@@ -101,6 +102,10 @@ class SnapshotSender {
 
  private:
   uint64_t get_size() const { return snapshot_.at("size_bytes"); }
+
+  const std::string& get_copy_name() const {
+    return options_.target_snapshot_name.empty() ? options_.snapshot_name : options_.target_snapshot_name;
+  }
 
   Status load_source() {
     const Result<Json> volume = source_.admin.send_request("volume/show", {{"name", options_.source_volume}});
@@ -131,8 +136,8 @@ class SnapshotSender {
   Status check_target() const {
     if (target_volume_.at("identity") == source_volume_.at("identity"))
       return make_target_error("is the source; name another one with --volume, or another set with --to");
-    if (!find_snapshot(target_volume_, "name", options_.snapshot_name).is_null())
-      return make_target_error(fmt::format("has another snapshot {}; delete that first", options_.snapshot_name));
+    if (!find_snapshot(target_volume_, "name", get_copy_name()).is_null())
+      return make_target_error(fmt::format("has another snapshot {}; delete that first", get_copy_name()));
     if (target_volume_.at("size_bytes") > get_size())
       return make_target_error(fmt::format("is larger than the snapshot's {}", format_size_with_bytes(get_size())));
     if (target_volume_.at("is_read_only")) return make_target_error("is read-only");
@@ -202,7 +207,7 @@ class SnapshotSender {
                                    const std::string& bitmap_name = {}) const {
     const Result<HostPort> address = find_nbd_address(endpoint, volume);
     ECVOL_RETURN_IF_ERROR(address.status());
-    return ExportClient::connect(loop_, *address, export_name, bitmap_name);
+    return ExportClient::connect(loop_, *address, export_name, options_.deadline, bitmap_name);
   }
 
   Result<SnapshotReader> open_snapshot(const SendEndpoint& endpoint, const Json& volume, const Json& snapshot,

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "admin/client.h"
+#include "engine/volume/snapshot_info.h"
 #include "io/socket.h"
 
 namespace ecvol {
@@ -19,6 +20,8 @@ struct SendOptions {
   std::string source_volume;
   std::string snapshot_name;
   std::string target_volume;
+  std::string target_snapshot_name;     // Empty for `snapshot_name`.
+  uint32_t creator = kOperatorCreator;  // Of the target's snapshot.
   bool force = false;
   bool verifies_all = false;
   TimePoint deadline = kNoDeadline;

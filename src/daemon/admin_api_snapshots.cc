@@ -71,6 +71,7 @@ Json describe_snapshot(const VolumeInfo& volume, const SnapshotInfo& snapshot) {
   return {{"volume", volume.name},
           {"id", format_snapshot_nonce(compute_snapshot_id(snapshot))},
           {"origin", snapshot.origin == 0 ? Json() : Json(format_snapshot_nonce(snapshot.origin))},
+          {"creator", snapshot.creator},
           {"name", snapshot.name},
           {"export_name", format_export_name({volume.name, volume.identity, "", snapshot.name, snapshot.nonce})},
           {"group_id", snapshot.group_id == 0 ? Json() : Json(snapshot.group_id)},
@@ -128,7 +129,7 @@ Task<Status> store_send_progress(Controller& controller, std::string volume_name
 }
 
 Task<Status> finish_send(Controller& controller, std::string volume_name, std::string id, std::string name,
-                         std::string origin_text) {
+                         std::string origin_text, uint32_t creator) {
   uint64_t origin = 0;
   if (!absl::SimpleHexAtoi(origin_text, &origin))
     co_return make_error(ErrorCode::kInvalidArgument, "argument 'origin' is not a snapshot's id: {:.64}", origin_text);
@@ -139,7 +140,8 @@ Task<Status> finish_send(Controller& controller, std::string volume_name, std::s
   });
   if (snapshot == volume->snapshots.end())
     co_return make_error(ErrorCode::kNotFound, "volume {} has no snapshot with the id {:.64}", volume->name, id);
-  co_return co_await controller.name_received_snapshot(volume->identity, snapshot->nonce, std::move(name), origin);
+  co_return co_await controller.name_received_snapshot(volume->identity, snapshot->nonce, std::move(name), origin,
+                                                       creator);
 }
 
 Task<Result<Json>> list_snapshots(Controller& controller, std::optional<std::string> volume_name) {
@@ -211,7 +213,8 @@ void AdminApi::add_snapshot_operations() {
     return run_change(
         arguments,
         finish_send(controller_, arguments.read_value<std::string>("volume"), arguments.read_value<std::string>("id"),
-                    arguments.read_value<std::string>("name"), arguments.read_value<std::string>("origin")));
+                    arguments.read_value<std::string>("name"), arguments.read_value<std::string>("origin"),
+                    arguments.read_value<uint32_t>("creator", kOperatorCreator)));
   };
 }
 

@@ -219,7 +219,7 @@ def read_reader_host(reader):
 
 def read_snapshot(reader):
     return reader.read_record("id state", "name random_value unix_seconds block_count group_id", "origin",
-                              name=FieldReader.read_bytes)
+                              "creator", name=FieldReader.read_bytes)
 
 
 def read_extensions(reader):

@@ -69,10 +69,12 @@ class Catalog {
   Task<Status> freeze_volume(std::string name);
   Task<Status> clone_volume(std::string template_name, std::vector<std::string> names, VolumeAttributes attributes);
   Task<Result<uint64_t>> flatten_volume(std::string name);
-  Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds);
+  Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds,
+                                uint32_t creator);
   Status check_snapshot_creation(const std::string& name, const std::vector<std::string>& volume_names);
   Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks);
-  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin);
+  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin,
+                                      uint32_t creator);
   Task<Result<uint64_t>> roll_back_volumes(std::string name, std::vector<std::string> volume_names,
                                            RollbackOptions options);
   Result<std::shared_ptr<Volume>> open_snapshot(const std::string& volume_name, const std::string& name, uint64_t nonce,
@@ -179,7 +181,8 @@ class Catalog {
   // apply_change() for a change that can fail.
   Task<Status> apply_checked_change(Task<Status> change, TimePoint deadline);
   // Changes only `volumes`, and checks that the set has space for them.
-  Status add_pending_snapshots(std::vector<VolumeEntry>& volumes, const std::string& name, uint64_t unix_seconds) const;
+  Status add_pending_snapshots(std::vector<VolumeEntry>& volumes, const std::string& name, uint64_t unix_seconds,
+                               uint32_t creator) const;
   Task<Status> run_creation(std::vector<VolumeEntry> volumes, TimePoint deadline);
   // After an error, no volume is cut.
   Task<Status> cut_volumes(std::vector<Cut>& cuts, TimePoint deadline);

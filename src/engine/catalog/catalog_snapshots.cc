@@ -102,7 +102,8 @@ std::vector<SnapshotInfo> Catalog::describe_snapshots(const Entry& entry) const 
                            .size_bytes = snapshot.block_count * kBlockSize,
                            .is_expired = snapshot.state == SnapshotState::kExpired,
                            .is_bookmark = snapshot.state == SnapshotState::kBookmark,
-                           .origin = snapshot.origin});
+                           .origin = snapshot.origin,
+                           .creator = snapshot.creator});
     }
     const auto log = entry.extents_by_log.find(snapshot.id);
     if (log != entry.extents_by_log.end() && !snapshots.empty() && !snapshots.back().is_expired)
@@ -174,8 +175,8 @@ Task<Status> Catalog::delete_snapshots(std::string name, std::vector<std::string
 }
 
 // Only the last snapshot may change its name, because a reader of a later one selects it by name.
-Task<Status> Catalog::name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name,
-                                             uint64_t origin) {
+Task<Status> Catalog::name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin,
+                                             uint32_t creator) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(name, "snapshot"));
   const TimePoint deadline = context_.get_io_deadline();
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
@@ -191,6 +192,7 @@ Task<Status> Catalog::name_received_snapshot(std::string volume_name, uint64_t n
     co_return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists", quote_name(volume.name + "/" + name));
   entries.back().name = std::move(name);
   entries.back().origin = origin;
+  entries.back().creator = creator;
   ECVOL_CO_RETURN_IF_ERROR(check_snapshot_list(volume));
   ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
   co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
@@ -213,25 +215,27 @@ Task<Result<std::vector<VolumeEntry>>> Catalog::wait_for_volumes(const std::vect
 Status Catalog::check_snapshot_creation(const std::string& name, const std::vector<std::string>& volume_names) {
   ECVOL_RETURN_IF_ERROR(check_name(name, "snapshot"));
   Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(volume_names);
-  return volumes.ok() ? add_pending_snapshots(*volumes, name, UINT32_MAX) : volumes.status();
+  return volumes.ok() ? add_pending_snapshots(*volumes, name, UINT32_MAX, UINT32_MAX) : volumes.status();
 }
 
-Task<Status> Catalog::create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds) {
+Task<Status> Catalog::create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds,
+                                       uint32_t creator) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(name, "snapshot"));
   const TimePoint deadline = context_.get_io_deadline();
   while (true) {
     Result<std::vector<VolumeEntry>> volumes = co_await wait_for_volumes(volume_names, creating_volume_ids_, deadline);
     if (!volumes.ok()) co_return volumes.status();
-    ECVOL_CO_RETURN_IF_ERROR(add_pending_snapshots(*volumes, name, unix_seconds));
+    ECVOL_CO_RETURN_IF_ERROR(add_pending_snapshots(*volumes, name, unix_seconds, creator));
     if (has_snapshots_flag_)
       co_return co_await apply_checked_change(run_creation(*std::move(volumes), deadline), deadline);
     ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
   }
 }
 
-Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const std::string& name,
-                                      uint64_t unix_seconds) const {
-  SnapshotEntry snapshot{.id = store_.get_last_volume_id(), .name = name, .unix_seconds = unix_seconds};
+Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const std::string& name, uint64_t unix_seconds,
+                                      uint32_t creator) const {
+  SnapshotEntry snapshot{
+      .id = store_.get_last_volume_id(), .name = name, .unix_seconds = unix_seconds, .creator = creator};
   if (volumes.size() >= ExtentOwner::kUnknown - snapshot.id)
     return absl::ResourceExhaustedError("the set has used up its ids for volumes and snapshots");
   snapshot.group_id = volumes.size() > 1 ? snapshot.id + 1 : 0;

@@ -29,6 +29,7 @@ struct SnapshotEntry {
     archive.visit_required(1, self.id, self.state);
     archive.visit_required(2, self.name, self.random_value, self.unix_seconds, self.block_count, self.group_id);
     archive.visit_required(3, self.origin);
+    archive.visit_ignorable(4, self.creator);
   }
 
   uint32_t id = 0;  // The owner of its log's extents. Volumes and snapshots share one sequence of ids.
@@ -39,6 +40,7 @@ struct SnapshotEntry {
   uint64_t block_count = 0;
   uint32_t group_id = 0;
   uint64_t origin = 0;
+  uint32_t creator = 0;
 };
 
 // A rollback in progress (N14).

@@ -534,9 +534,9 @@ Task<Result<uint64_t>> Controller::flatten_volume(std::string name) {
 }
 
 Task<Status> Controller::create_snapshots(std::string name, std::vector<std::string> volume_names,
-                                          uint64_t unix_seconds) {
+                                          uint64_t unix_seconds, uint32_t creator) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
-    return active->get_catalog().create_snapshots(name, volume_names, unix_seconds);
+    return active->get_catalog().create_snapshots(name, volume_names, unix_seconds, creator);
   });
 }
 
@@ -554,9 +554,9 @@ Task<Status> Controller::delete_snapshots(std::string name, std::vector<std::str
 }
 
 Task<Status> Controller::name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name,
-                                                uint64_t origin) {
+                                                uint64_t origin, uint32_t creator) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
-    return active->get_catalog().name_received_snapshot(volume_name, nonce, name, origin);
+    return active->get_catalog().name_received_snapshot(volume_name, nonce, name, origin, creator);
   });
 }
 

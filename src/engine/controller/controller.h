@@ -88,15 +88,17 @@ class Controller {
   Task<Result<uint64_t>> flatten_volume(std::string name);
   // Creates the snapshot `name` of all `volume_names` at one point in time, or of none. `name` follows the rules of a
   // volume's name. Fails with kAlreadyExists if one of the volumes lists it, and with kResourceExhausted without space.
-  Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds);
+  Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds,
+                                uint32_t creator = kOperatorCreator);
   // Returns the refusal that create_snapshots() would give now.
   Task<Status> check_snapshot_creation(std::string name, std::vector<std::string> volume_names);
   // Fails with kNotFound, and deletes nothing, unless each volume lists `name`. Open handles fail afterwards. Space is
   // freed once no older snapshot of the volume remains.
   // With `keeps_bookmarks`, the snapshots that are available become bookmarks instead.
   Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks = false);
-  // Renames the volume's last snapshot, which must have `nonce`, and sets its origin.
-  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin);
+  // Renames the volume's last snapshot, which must have `nonce`, and sets its origin and its creator.
+  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin,
+                                      uint32_t creator);
   // Gives the volumes the content of their snapshots `name`, and keeps their sizes and all snapshots. Refuses a volume
   // that is open or attached. Works for a quarter of the I/O timeout, and returns the bytes that remain for further
   // calls. Until one returns 0, also after a crash, none of the volumes can be opened.

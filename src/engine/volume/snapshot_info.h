@@ -9,6 +9,15 @@ namespace ecvol {
 // Of one volume, expired ones included. Long names lower it, because their encoding has at most 2 KiB.
 inline constexpr size_t kMaxSnapshotCount = 64;
 
+// Values of SnapshotInfo::creator. Each higher one identifies a backup job.
+inline constexpr uint32_t kUnknownCreator = 0;  // Release 5.0.0 stored none.
+inline constexpr uint32_t kOperatorCreator = 1;
+
+// Whether a backup job has created the snapshot only to send it, or has left it as its bookmark.
+inline bool is_job_snapshot(const auto& snapshot) {
+  return snapshot.creator > kOperatorCreator && snapshot.origin == 0;
+}
+
 struct SnapshotInfo {
   std::string name;    // Unique within its volume.
   uint64_t nonce = 0;  // Positive. No other snapshot of the volume ever has it.
@@ -21,6 +30,7 @@ struct SnapshotInfo {
   bool is_expired = false;   // Its content is given up. It stays listed until it is deleted.
   bool is_bookmark = false;  // It has no content, and is the start of the changes up to later snapshots.
   uint64_t origin = 0;       // Positive for the verified copy of a snapshot, which it identifies.
+  uint32_t creator = kUnknownCreator;
 };
 
 struct RollbackOptions {
