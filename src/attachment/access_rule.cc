@@ -110,8 +110,8 @@ Result<AccessEffects> handle_event(AccessState& state, const LoadEvent& event) {
 
 Result<AccessEffects> handle_event(const AccessState& state, const AttachEvent& event) {
   Attachment requested = event.attachment;
-  requested.is_name_holder = !event.plain_name.empty();
-  if (requested.is_name_holder && event.plain_name != state.volume_name)
+  requested.is_name_holder = !event.plain_name.empty() && event.plain_name == state.volume_name;
+  if (!event.plain_name.empty() && !requested.is_name_holder && !event.is_name_inherited)
     return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", event.plain_name);
   AttachmentList attachments = state.attachments;
   const auto is_same_use = [&](const Attachment& attachment) {
@@ -155,7 +155,9 @@ Result<AccessEffects> handle_event(const AccessState& state, const DetachEvent& 
   AccessEffects effects{.proposed_attachments = AttachmentList()};
   for (const Attachment& attachment : state.attachments) {
     const bool is_selected = std::ranges::count(event.attachment_ids, attachment.id) != 0;
-    (is_selected ? effects.selected_attachments : *effects.proposed_attachments).push_back(attachment);
+    if (is_selected) effects.selected_attachments.push_back(attachment);
+    if (!is_selected || (event.keeps_revoked && !attachment.is_active()))
+      effects.proposed_attachments->push_back(attachment);
   }
   return effects;
 }
@@ -206,10 +208,11 @@ Result<AccessEffects> handle_event(AccessState& state, const CloseEvent& event) 
 }
 
 // T4.
-void check_proposal(const AttachmentList& stored, const AttachmentList& proposed, bool may_remove_entries) {
+void check_proposal(const AttachmentList& stored, const AttachmentList& proposed, const DetachEvent* detach) {
   for (const Attachment& attachment : stored) {
     const Attachment* const successor = find_attachment(proposed, attachment.id);
-    ECVOL_CHECK(successor == nullptr ? may_remove_entries : attachment.is_active() || !successor->is_active(),
+    const bool may_be_removed = detach != nullptr && (attachment.is_active() || !detach->keeps_revoked);
+    ECVOL_CHECK(successor == nullptr ? may_be_removed : attachment.is_active() || !successor->is_active(),
                 attachment.id);
   }
 }
@@ -219,7 +222,7 @@ void check_proposal(const AttachmentList& stored, const AttachmentList& proposed
 Result<AccessEffects> apply_access_event(AccessState& state, const AccessEvent& event) {
   Result<AccessEffects> effects = std::visit([&](const auto& value) { return handle_event(state, value); }, event);
   if (!effects.ok() || !effects->proposed_attachments) return effects;
-  check_proposal(state.attachments, *effects->proposed_attachments, std::holds_alternative<DetachEvent>(event));
+  check_proposal(state.attachments, *effects->proposed_attachments, std::get_if<DetachEvent>(&event));
   if (effects->proposed_attachments == state.attachments) effects->proposed_attachments.reset();
   return effects;
 }

@@ -6,7 +6,7 @@
 //   T2  A connection is closed as soon as the stored list no longer gives it its right.
 //   T3  No handshake, first write or change of the list completes while a closed connection has a running write.
 //       VolumeAccess does that waiting.
-//   T4  A revocation is final, and only DetachEvent removes an entry.
+//   T4  A revocation is final, and only DetachEvent removes an entry. A revoked one stays while its process runs.
 #pragma once
 
 #include <map>
@@ -45,6 +45,7 @@ struct AttachEvent {
   Attachment attachment;
   bool is_incoming = false;  // The process is the destination of a live migration.
   std::string plain_name{};  // The name by which the process asks for the volume, unless it gives an identity (V6).
+  bool is_name_inherited = false;  // The process or its guest resolved `plain_name` earlier, maybe before a rename.
 };
 struct EvictEvent {
   // Without ids, it applies to all attachments and direct connections that may write.
@@ -52,6 +53,7 @@ struct EvictEvent {
 };
 struct DetachEvent {
   std::vector<std::string> attachment_ids;
+  bool keeps_revoked = false;  // Their process still runs, and could attach again with its outdated caches.
 };
 struct HandshakeEvent {
   uint64_t connection_id = 0;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "attachment/name_rule.h"
+
 namespace ecvol {
 
 AccessHandle::~AccessHandle() {
@@ -182,14 +184,11 @@ Task<Result<AccessEffects>> VolumeAccess::commit_change(std::function<AccessEven
     apply_load(info);
     const AccessEvent event = make_event();
     effects = apply_event(event);
-    if (!effects.ok() || !effects->proposed_attachments) return effects.status();
-    old_attachments = std::exchange(info.attachments, *effects->proposed_attachments);
-    if (!std::holds_alternative<DetachEvent>(event)) return Status();
-    // A process that has ended holds no earlier name of the volume (V6).
-    for (const Attachment& attachment : effects->selected_attachments) {
-      std::erase_if(info.retired_name_holders,
-                    [&](const auto& holder) { return holder.second == attachment.process.format_client_name(); });
+    ECVOL_RETURN_IF_ERROR(effects.status());
+    if (effects->proposed_attachments) {
+      old_attachments = std::exchange(info.attachments, *effects->proposed_attachments);
     }
+    update_retired_name_holders(info, event, *effects);
     return Status();
   };
   ECVOL_CO_RETURN_IF_ERROR(co_await services_.controller.update_volume_attributes(identity_, edit_attachments));

@@ -5,7 +5,9 @@
 #include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 
+#include "attachment/name_rule.h"
 #include "engine/volume/name_holders.h"
+#include "engine/volume/received_volume.h"
 
 namespace ecvol {
 namespace {
@@ -60,9 +62,11 @@ Task<Result<AttachmentEntries>> attach_process(ExportProvider& provider, NbdClie
                                    .process = get_process(request),
                                    .guest = is_read_only ? "" : request.guest,
                                    .is_read_only = is_read_only},
-                    .is_incoming = request.is_incoming};
-  if (is_plain_name(export_name, volume->info.identity)) {
-    ECVOL_CO_RETURN_IF_ERROR(check_name_use(volume->info, event.attachment.process.format_client_name()));
+                    .is_incoming = request.is_incoming,
+                    .is_name_inherited = request.name_use == nbd::NameUse::kInherited};
+  if (request.name_use != nbd::NameUse::kNone || is_plain_name(export_name, volume->info.identity)) {
+    if (!event.is_name_inherited)
+      ECVOL_CO_RETURN_IF_ERROR(check_name_use(volume->info, event.attachment.process.format_client_name()));
     event.plain_name = export_name.name;
   }
   // A process keeps its entry when the volume becomes read-only, so that a revocation still applies to it.
@@ -82,8 +86,8 @@ Task<Result<AttachmentEntries>> attach_process(ExportProvider& provider, NbdClie
   co_return AttachmentEntries{make_entry(volume->info, effects->selected_attachments.front())};
 }
 
-Task<Status> detach_process(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
-                            nbd::AttachmentRequest request) {
+Task<Result<AttachmentEntries>> detach_process(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
+                                               nbd::AttachmentRequest request) {
   const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
   const VolumeInfo& info = volume->info;
@@ -94,28 +98,80 @@ Task<Status> detach_process(ExportProvider& provider, NbdClientInfo client, Expo
     co_return make_error(ErrorCode::kFailedPrecondition, "host {} with machine id {} cannot detach {} from volume {}",
                          request.host.name, request.host.machine_id, attachment->format_holder(), info.name);
   }
-  DetachEvent event;
+  DetachEvent event{.keeps_revoked = request.keeps_revoked};
   event.attachment_ids.push_back(request.id);
-  co_return (co_await volume->volume->get_access().change_attachments(std::move(event))).status();
+  const Result<AccessEffects> effects = co_await volume->volume->get_access().change_attachments(std::move(event));
+  ECVOL_CO_RETURN_IF_ERROR(effects.status());
+  AttachmentEntries kept_entries;
+  if (!effects->proposed_attachments && !effects->selected_attachments.empty())
+    kept_entries.push_back(make_entry(info, effects->selected_attachments.front()));
+  co_return kept_entries;
 }
 
-// An agent asks every set of its fleet, so an absent volume is no refusal, unless the name may have passed from this
-// set's volume to another set's (V6).
-Task<Result<AttachmentEntries>> find_volume(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
-                                            std::string client_name) {
-  const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
-  if (volume.ok()) co_return AttachmentEntries{make_entry(volume->info, {})};
-  if (!absl::IsNotFound(volume.status()) && !absl::IsPermissionDenied(volume.status())) co_return volume.status();
-  if (!export_name.identity.empty()) co_return AttachmentEntries();
-  const Result<std::vector<std::string>> holders =
-      co_await provider.get_controller().list_former_name_holders(export_name.name);
+// The identity of the volume that `guest` uses as `name`. Empty if this set does not know it.
+Task<Result<std::string>> find_guest_volume(Controller& controller, std::string name, std::string guest) {
+  const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
+  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
+  const VolumeInfo* const volume = find_inherited_volume(*volumes, name, guest);
+  co_return volume == nullptr ? "" : volume->identity;
+}
+
+// For a name that selects no volume of the client in this set: whether it may select another set's (V6).
+Task<Status> check_name_absence(Controller& controller, std::string name, std::string client_name) {
+  const Result<std::vector<std::string>> holders = co_await controller.list_former_name_holders(name);
   ECVOL_CO_RETURN_IF_ERROR(holders.status());
+  if (controller.get_status().is_catalog_damaged) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "its damaged catalog may hide a volume named {:.200}; open the NAME@IDENTITY of `ecvol volume "
+                         "show`",
+                         name);
+  }
   if (std::ranges::count(*holders, client_name) == 0 && std::ranges::count(*holders, kAnyNameHolder) == 0)
-    co_return AttachmentEntries();
+    co_return Status();
   co_return make_error(ErrorCode::kFailedPrecondition,
                        "client {} may still be using an earlier volume named {}; open the NAME@IDENTITY of `ecvol "
                        "volume show`",
-                       client_name, export_name.name);
+                       client_name, name);
+}
+
+Task<Result<AttachmentEntries>> find_volume(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
+                                            nbd::AttachmentRequest request) {
+  Controller& controller = provider.get_controller();
+  const std::string client_name = get_process(request).format_client_name();
+  // No name contains a colon, and an identity does.
+  if (export_name.identity.empty() && export_name.name.find(':') != std::string::npos)
+    export_name.identity = export_name.name;
+  const bool is_inheriting = export_name.identity.empty() && !request.guest.empty();
+  if (is_inheriting) {
+    const Result<std::string> identity = co_await find_guest_volume(controller, export_name.name, request.guest);
+    ECVOL_CO_RETURN_IF_ERROR(identity.status());
+    export_name.identity = *identity;
+  }
+  const bool is_plain = export_name.identity.empty();
+  const bool is_inherited = is_inheriting && !is_plain;
+  const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
+  const bool is_absent = absl::IsNotFound(volume.status()) || absl::IsPermissionDenied(volume.status());
+  // An agent asks every set of its fleet, so an absent volume is no refusal there.
+  if (!volume.ok() && (!is_absent || is_inherited || request.is_only_set)) co_return volume.status();
+  if (is_inheriting && is_plain) {
+    const Result<std::vector<std::string>> holders = co_await controller.list_former_name_holders(export_name.name);
+    ECVOL_CO_RETURN_IF_ERROR(holders.status());
+    if (!holders->empty()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "guest {} may have been using an earlier volume named {:.200}; give its disk the "
+                           "NAME@IDENTITY of `ecvol volume show`",
+                           request.guest, export_name.name);
+    }
+  }
+  // A backup has the name of its source.
+  if (!volume.ok() || (is_plain && !request.is_only_set && is_backup_volume(volume->info))) {
+    if (is_plain) ECVOL_CO_RETURN_IF_ERROR(co_await check_name_absence(controller, export_name.name, client_name));
+    co_return AttachmentEntries();
+  }
+  if (is_plain) ECVOL_CO_RETURN_IF_ERROR(check_name_use(volume->info, client_name));
+  nbd::AttachmentEntry entry = make_entry(volume->info, {});
+  entry.is_inherited = is_inherited;
+  co_return AttachmentEntries{std::move(entry)};
 }
 
 Task<Result<AttachmentEntries>> list_host_entries(ExportProvider& provider, NbdClientInfo client,
@@ -201,8 +257,7 @@ Task<Result<AttachmentEntries>> run_agent_request(ExportProvider& provider, NbdC
   const Result<ExportName> export_name = parse_export_name(request.volume);
   ECVOL_CO_RETURN_IF_ERROR(export_name.status());
   if (request.operation == nbd::AttachmentOperation::kFind)
-    co_return co_await find_volume(provider, std::move(client), *export_name,
-                                   get_process(request).format_client_name());
+    co_return co_await find_volume(provider, std::move(client), *export_name, std::move(request));
   if (!export_name->attachment_id.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "ecvol-agent chooses the attachment; remove '+{}' from the name",
                          export_name->attachment_id);
@@ -210,9 +265,10 @@ Task<Result<AttachmentEntries>> run_agent_request(ExportProvider& provider, NbdC
   if (!export_name->snapshot_name.empty()) co_return absl::InvalidArgumentError("a snapshot has no attachments");
   if (request.operation == nbd::AttachmentOperation::kAttach)
     co_return co_await attach_process(provider, std::move(client), *export_name, std::move(request));
-  const Status status = co_await detach_process(provider, std::move(client), *export_name, std::move(request));
-  if (!status.ok() && !absl::IsNotFound(status)) co_return status;
-  co_return AttachmentEntries();
+  Result<AttachmentEntries> kept_entries =
+      co_await detach_process(provider, std::move(client), *export_name, std::move(request));
+  if (absl::IsNotFound(kept_entries.status())) co_return AttachmentEntries();
+  co_return kept_entries;
 }
 
 Task<Result<VolumeAttachment>> attach_manually(ExportProvider& provider, std::string volume_name, std::string label,

@@ -56,6 +56,11 @@ Result<nbd::Readiness> ExportProvider::get_readiness(const NbdClientInfo& client
   return usable_count != 0 && usable_count >= status.data_count ? nbd::Readiness::kAble : nbd::Readiness::kUnable;
 }
 
+Result<nbd::ControllerIdentity> ExportProvider::get_controller_identity() {
+  const SetStatus status = services_.controller.get_status();
+  return nbd::ControllerIdentity{.set_uuid = status.set_uuid, .active_term = status.is_active ? status.term : 0};
+}
+
 // An identity gets the same refusal whether another tenant's volume exists or not.
 Status ExportProvider::hide_error(const Status& error, const NbdClientInfo& client,
                                   const ExportName& export_name) const {
@@ -96,9 +101,12 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
     volume = co_await open_snapshot(request.client, full_name);
     ECVOL_CO_RETURN_IF_ERROR(volume.status());
   } else {
-    volume = co_await services_.controller.open_volume(get_volume_selector(*export_name));
+    // The errors of the open describe the volume's state, so the client is authorized first.
+    const Result<ClientVolume> client_volume = co_await find_client_volume(request.client, *export_name);
+    ECVOL_CO_RETURN_IF_ERROR(client_volume.status());
+    full_name.identity = client_volume->info.identity;
+    volume = co_await services_.controller.open_volume(full_name.identity);
     if (!volume.ok()) co_return hide_error(volume.status(), request.client, *export_name);
-    full_name.identity = (*volume)->get_identity();
   }
   Result<std::shared_ptr<ExportedVolume>> exported_volume = co_await read_volume(full_name.identity);
   ECVOL_CO_RETURN_IF_ERROR(exported_volume.status());

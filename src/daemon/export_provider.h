@@ -27,6 +27,7 @@ class ExportProvider final : public NbdExportProvider {
   Task<Result<std::vector<nbd::AttachmentEntry>>> run_attachment_request(NbdClientInfo client,
                                                                          nbd::AttachmentRequest request) override;
   Result<nbd::Readiness> get_readiness(const NbdClientInfo& client) override;
+  Result<nbd::ControllerIdentity> get_controller_identity() override;
   void report_refusal(const NbdClientInfo& client, const Status& reason) override;
 
   Controller& get_controller() const { return services_.controller; }

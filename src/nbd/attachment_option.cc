@@ -9,7 +9,11 @@ namespace ecvol::nbd {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostIdentity, name, machine_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIdentity, boot_id, pid, start_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentEntry, volume, id, process, guest, is_revoked, is_read_only)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentEntry, volume, id, process, guest, is_revoked, is_read_only, is_inherited)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControllerIdentity, set_uuid, active_term)
+NLOHMANN_JSON_SERIALIZE_ENUM(NameUse, {{NameUse::kNone, "none"},
+                                       {NameUse::kCurrent, "current"},
+                                       {NameUse::kInherited, "inherited"}})
 
 namespace {
 
@@ -18,6 +22,15 @@ constexpr std::array<std::string_view, 4> kOperationNames = {"attach", "detach",
 
 std::string format_document(const nlohmann::json& document) {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+template <typename T>
+Result<T> decode_reply(std::string_view description, std::string_view data) {
+  try {
+    return nlohmann::json::parse(data).get<T>();
+  } catch (const nlohmann::json::exception& exception) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed {}: {}", description, exception.what());
+  }
 }
 
 bool has_process(AttachmentOperation operation) {
@@ -50,9 +63,14 @@ std::string encode_attachment_request(const AttachmentRequest& request) {
     document["volume"] = request.volume;
     document["id"] = request.id;
   }
-  if (has_process(request.operation)) document["process"] = request.process;
-  if (request.operation == AttachmentOperation::kAttach) {
+  if (has_process(request.operation)) {
+    document["process"] = request.process;
     document["guest"] = request.guest;
+  }
+  if (request.operation == AttachmentOperation::kFind) document["is_only_set"] = request.is_only_set;
+  if (request.operation == AttachmentOperation::kDetach) document["keeps_revoked"] = request.keeps_revoked;
+  if (request.operation == AttachmentOperation::kAttach) {
+    document["name_use"] = request.name_use;
     document["is_incoming"] = request.is_incoming;
     document["is_read_only"] = request.is_read_only;
   }
@@ -73,12 +91,13 @@ Result<AttachmentRequest> decode_attachment_request(std::string_view data) {
       document.at("volume").get_to(request.volume);
       document.at("id").get_to(request.id);
     }
-    if (has_process(request.operation)) document.at("process").get_to(request.process);
-    if (request.operation == AttachmentOperation::kAttach) {
-      request.guest = document.value("guest", "");
-      request.is_incoming = document.value("is_incoming", false);
-      request.is_read_only = document.value("is_read_only", false);
-    }
+    request.process = document.value("process", ProcessIdentity());
+    request.guest = document.value("guest", "");
+    request.is_incoming = document.value("is_incoming", false);
+    request.is_read_only = document.value("is_read_only", false);
+    request.name_use = document.value("name_use", NameUse::kNone);
+    request.is_only_set = document.value("is_only_set", false);
+    request.keeps_revoked = document.value("keeps_revoked", false);
   } catch (const nlohmann::json::exception& exception) {
     return make_error(ErrorCode::kInvalidArgument, "malformed attachment request: {}", exception.what());
   }
@@ -91,11 +110,15 @@ std::string encode_attachment_entry(const AttachmentEntry& entry) {
 }
 
 Result<AttachmentEntry> decode_attachment_entry(std::string_view data) {
-  try {
-    return nlohmann::json::parse(data).get<AttachmentEntry>();
-  } catch (const nlohmann::json::exception& exception) {
-    return make_error(ErrorCode::kInvalidArgument, "malformed attachment entry: {}", exception.what());
-  }
+  return decode_reply<AttachmentEntry>("attachment entry", data);
+}
+
+std::string encode_controller_identity(const ControllerIdentity& identity) {
+  return format_document(identity);
+}
+
+Result<ControllerIdentity> decode_controller_identity(std::string_view data) {
+  return decode_reply<ControllerIdentity>("controller identity", data);
 }
 
 }  // namespace ecvol::nbd

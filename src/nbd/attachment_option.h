@@ -11,6 +11,9 @@
 //
 // kOptReadiness has no data. Every controller answers at once, with one kRepReadiness whose only byte is a Readiness,
 // and then NBD_REP_ACK. Each host sends it to every controller once in each kAnnouncementInterval.
+//
+// kOptController has no data. Every controller answers at once, whatever its access policy, with one kRepController
+// that carries a ControllerIdentity as JSON, and then NBD_REP_ACK. The agent begins each handshake with it.
 #pragma once
 
 #include <chrono>
@@ -25,8 +28,10 @@ namespace ecvol::nbd {
 inline constexpr uint32_t kOptAttachment = 0x45430001;
 inline constexpr uint32_t kOptProbes = 0x45430002;
 inline constexpr uint32_t kOptReadiness = 0x45430010;
+inline constexpr uint32_t kOptController = 0x45430011;
 inline constexpr uint32_t kRepAttachment = 0x45430001;
 inline constexpr uint32_t kRepReadiness = 0x45430010;
+inline constexpr uint32_t kRepController = 0x45430011;
 inline constexpr std::chrono::seconds kAnnouncementInterval{10};
 inline constexpr uint32_t kProbeMagic = 0x45435052;
 inline constexpr Command kCommandProbeAnswer{0x4543};
@@ -52,6 +57,13 @@ enum class Readiness : uint8_t {
   kServing,  // It serves, with at most p members lost.
 };
 
+struct ControllerIdentity {
+  bool operator==(const ControllerIdentity&) const = default;
+
+  std::string set_uuid;      // Empty until the controller has read a superblock.
+  uint64_t active_term = 0;  // 0 for a standby. No two controllers of a set have the same term.
+};
+
 struct HostIdentity {
   bool operator==(const HostIdentity&) const = default;
 
@@ -69,11 +81,18 @@ struct ProcessIdentity {
 
 enum class AttachmentOperation : uint8_t {
   kAttach,  // Returns one entry, which is read-only if the client may not or will not write.
-  kDetach,  // Returns no entry. It also succeeds if the attachment or the volume is absent.
+  kDetach,  // Returns the entry only if it is kept. It also succeeds if the attachment or the volume is absent.
   kList,    // Returns the entries of `host` that the client may detach.
-  // Returns an entry with only `volume`, or none if the client has no such volume. It fails instead if `process` may
-  // still be using an earlier volume by that name.
+  // Returns an entry without an id, or none if the client has no such volume. It fails instead if `process` or `guest`
+  // may still be using an earlier volume by that name, or if a damaged catalog may hide the name.
   kFind,
+};
+
+// What the NAME of NAME@IDENTITY in an `attach` means to its process.
+enum class NameUse : uint8_t {
+  kNone,       // The process has given the identity.
+  kCurrent,    // The process has given only NAME, which the volume must still have.
+  kInherited,  // The same, but the volume may have lost NAME since the process or its guest resolved it.
 };
 
 struct AttachmentRequest {
@@ -85,11 +104,15 @@ struct AttachmentRequest {
   // The entry to detach, or kAttachmentIdLength random hexadecimal digits, whose prefix is the id of a new entry.
   // So a repeated `attach` still tells whether the entry is older than the request.
   std::string id;
-  ProcessIdentity process;  // For kAttach and kFind.
+  ProcessIdentity process;  // For kAttach and kFind. Release 5.0.0 sends none with the latter.
+  // QEMU's -uuid. Empty for any other process, and in kFind unless the process continues an earlier one of that guest.
+  std::string guest;
   // For kAttach:
-  std::string guest;          // QEMU's -uuid. Empty for any other process.
   bool is_incoming = false;   // The process is the destination of a live migration.
   bool is_read_only = false;  // The process will not write, and needs only the right to read `volume`.
+  NameUse name_use = NameUse::kNone;
+  bool is_only_set = false;  // For kFind: no other set is asked, so an absent volume is an error, and a backup counts.
+  bool keeps_revoked = false;  // For kDetach: the process still runs, so a revoked entry stays.
 };
 
 struct AttachmentEntry {
@@ -101,6 +124,7 @@ struct AttachmentEntry {
   std::string guest;
   bool is_revoked = false;
   bool is_read_only = false;
+  bool is_inherited = false;  // For kFind: the guest has this volume under that name, so no other set's answer matters.
 };
 
 // Fails with kInvalidArgument unless `value` has 1 to kMaxAttachmentFieldLength allowed characters.
@@ -111,5 +135,7 @@ std::string encode_attachment_request(const AttachmentRequest& request);
 Result<AttachmentRequest> decode_attachment_request(std::string_view data);
 std::string encode_attachment_entry(const AttachmentEntry& entry);
 Result<AttachmentEntry> decode_attachment_entry(std::string_view data);
+std::string encode_controller_identity(const ControllerIdentity& identity);
+Result<ControllerIdentity> decode_controller_identity(std::string_view data);
 
 }  // namespace ecvol::nbd

@@ -57,6 +57,7 @@ size_t get_chunk_field_length(uint16_t type) {
 }
 
 Task<Result<nbd::NegotiatedExport>> request_export(nbd::ClientHandshake& handshake, const NbdClientOptions& options) {
+  if (options.check_server) ECVOL_CO_RETURN_IF_ERROR(co_await options.check_server(handshake));
   if (options.confirm_probe) handshake.queue_option(nbd::kOptProbes);
   if (options.uses_block_status) {
     handshake.queue_option(nbd::kOptStructuredReply);

@@ -59,6 +59,8 @@ struct NbdClientOptions {
   // If set, the client negotiates probes (attachment_option.h). It answers one if this returns true, and otherwise
   // resets the connection. It must not use the client.
   std::function<bool()> confirm_probe;
+  // Optional. It precedes the options that concern the export, and its error ends the handshake.
+  std::function<Task<Status>(nbd::ClientHandshake&)> check_server{};
 };
 
 // Belongs to the EventLoop that connected it, and is destroyed there.

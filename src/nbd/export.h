@@ -164,6 +164,9 @@ class NbdExportProvider {
   virtual Result<nbd::Readiness> get_readiness(const NbdClientInfo& /*client*/) {
     return absl::UnimplementedError("this server has no standbys");
   }
+  virtual Result<nbd::ControllerIdentity> get_controller_identity() {
+    return absl::UnimplementedError("this server is no controller");
+  }
   // For the errors of the functions above, failed TLS handshakes, and connections beyond the limit.
   virtual void report_refusal(const NbdClientInfo& /*client*/, const Status& /*reason*/) {}
 };

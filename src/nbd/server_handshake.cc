@@ -124,7 +124,7 @@ class Handshake {
       co_return add_final_reply(kRepErrTlsReqd, "this server requires TLS");
     }
     const bool takes_no_data = option_ == kOptList || option_ == kOptStartTls || option_ == kOptStructuredReply ||
-                               option_ == kOptProbes || option_ == kOptReadiness;
+                               option_ == kOptProbes || option_ == kOptReadiness || option_ == kOptController;
     if (takes_no_data && !data_.empty()) co_return add_final_reply(kRepErrInvalid, "this option takes no data");
     switch (option_) {
       case kOptExportName:
@@ -149,6 +149,8 @@ class Handshake {
         co_return co_await handle_attachment_request();
       case kOptReadiness:
         co_return handle_readiness();
+      case kOptController:
+        co_return handle_controller_query();
       case kOptProbes:
         session_.answers_probes = true;
         co_return add_final_reply(kRepAck);
@@ -169,6 +171,13 @@ class Handshake {
     const Result<Readiness> readiness = options_.provider->get_readiness(session_.client);
     if (!readiness.ok()) return add_provider_error(report_refusal(readiness.status()));
     add_reply(kRepReadiness, std::string(1, static_cast<char>(*readiness)));
+    return add_final_reply(kRepAck);
+  }
+
+  Status handle_controller_query() {
+    const Result<ControllerIdentity> identity = options_.provider->get_controller_identity();
+    if (!identity.ok()) return add_provider_error(identity.status());
+    add_reply(kRepController, encode_controller_identity(*identity));
     return add_final_reply(kRepAck);
   }
 

@@ -407,16 +407,18 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeB
   ECVOL_CO_RETURN_IF_ERROR(update.editor(info));
   ECVOL_CHECK(info.attributes.contains(kTemplateAttribute) == volume.is_template(), volume.id);
   std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
-  const size_t removed_count = std::erase_if(holders, [&](const FormerNameHolder& holder) {
+  std::erase_if(holders, [&](const FormerNameHolder& holder) {
     if (holder.volume_id == volume.id)
       return std::ranges::count(info.retired_name_holders, std::pair(holder.name, holder.client_name)) == 0;
     return holder.name == volume.name && std::ranges::count(info.former_name_holders, holder.client_name) == 0;
   });
-  if (info.attributes == volume.attributes && info.attachments == volume.attachments && removed_count == 0)
+  ECVOL_CO_RETURN_IF_ERROR(add_retired_name_holders(info, volume.id, holders));
+  const bool has_changed_holders = holders != store_.get_former_name_holders();
+  if (info.attributes == volume.attributes && info.attachments == volume.attachments && !has_changed_holders)
     co_return Status{};
   volume.attributes = std::move(info.attributes);
   volume.attachments = std::move(info.attachments);
-  if (totals_.is_damaged && (removed_count != 0 || !store_.stays_in_intact_row(volume))) {
+  if (totals_.is_damaged && (has_changed_holders || !store_.stays_in_intact_row(volume))) {
     co_return make_error(ErrorCode::kDataLoss, "the catalog is damaged, so volume {} cannot be changed",
                          quote_name(volume.name));
   }

@@ -83,6 +83,20 @@ void retire_name_holders(const std::string& name, uint32_t volume_id, VolumeAttr
   for (Attachment& attachment : attachments) attachment.is_name_holder = false;
 }
 
+Status add_retired_name_holders(const VolumeInfo& volume, uint32_t volume_id,
+                                std::vector<FormerNameHolder>& former_holders) {
+  for (const auto& [name, client_name] : volume.retired_name_holders) {
+    FormerNameHolder holder{name, volume_id, client_name};
+    if (std::ranges::count(former_holders, holder) != 0) continue;
+    former_holders.push_back(std::move(holder));
+    if (encode_value(former_holders).size() <= kMaxFormerNameHoldersSize) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the set's list of former name holders is full, so client {} cannot use the name {}; open {}@{}",
+                      client_name, name, volume.name, volume.identity);
+  }
+  return {};
+}
+
 Status check_name_retirement(const std::string& name, uint32_t volume_id, VolumeAttributes attributes,
                              AttachmentList attachments, std::vector<FormerNameHolder> former_holders) {
   const std::vector<std::string> holders = list_all_holders(attributes, attachments);

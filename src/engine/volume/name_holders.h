@@ -33,6 +33,9 @@ Status check_name_use(const VolumeInfo& volume, const std::string& client_name);
 // Moves the holders in `attributes` and `attachments` to `former_holders`, as the volume gives up `name`.
 void retire_name_holders(const std::string& name, uint32_t volume_id, VolumeAttributes& attributes,
                          AttachmentList& attachments, std::vector<FormerNameHolder>& former_holders);
+// Adds the entries of `volume.retired_name_holders` that `former_holders` lacks. Fails if they do not fit.
+Status add_retired_name_holders(const VolumeInfo& volume, uint32_t volume_id,
+                                std::vector<FormerNameHolder>& former_holders);
 // Fails if retire_name_holders() would make `former_holders` exceed kMaxFormerNameHoldersSize.
 Status check_name_retirement(const std::string& name, uint32_t volume_id, VolumeAttributes attributes,
                              AttachmentList attachments, std::vector<FormerNameHolder> former_holders);

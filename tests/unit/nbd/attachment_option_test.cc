@@ -11,6 +11,8 @@ TEST(AttachmentOptionTest, RequestsAndEntriesSurviveEncoding) {
   const std::vector<AttachmentRequest> requests = {
       {.operation = AttachmentOperation::kList, .host = host},
       {.operation = AttachmentOperation::kDetach, .host = host, .volume = "disk@set:1", .id = "00ff"},
+      {.operation = AttachmentOperation::kDetach, .host = host, .keeps_revoked = true},
+      {.operation = AttachmentOperation::kFind, .host = host, .process = process, .guest = "uuid", .is_only_set = true},
       {.operation = AttachmentOperation::kAttach,
        .host = host,
        .volume = "disk",
@@ -18,7 +20,8 @@ TEST(AttachmentOptionTest, RequestsAndEntriesSurviveEncoding) {
        .process = process,
        .guest = "uuid",
        .is_incoming = true,
-       .is_read_only = true}};
+       .is_read_only = true,
+       .name_use = NameUse::kInherited}};
   for (const AttachmentRequest& request : requests)
     EXPECT_EQ(*decode_attachment_request(encode_attachment_request(request)), request);
   const AttachmentEntry entry{.volume = "disk@set:1", .id = "00ff", .process = process, .is_revoked = true};
@@ -38,6 +41,12 @@ TEST(AttachmentOptionTest, AttachNeedsAHexadecimalId) {
 
 TEST(AttachmentOptionTest, IgnoresUnknownFields) {
   EXPECT_TRUE(decode_attachment_request(R"({"operation":"list","host":{"name":"a","machine_id":"b"},"new":1})").ok());
+}
+
+TEST(AttachmentOptionTest, AcceptsTheFindOfRelease5) {
+  EXPECT_TRUE(
+      decode_attachment_request(R"({"operation":"find","host":{"name":"a","machine_id":"b"},"volume":"db","id":""})")
+          .ok());
 }
 
 TEST(AttachmentOptionTest, RefusesMalformedRequests) {
