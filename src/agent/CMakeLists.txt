@@ -1,4 +1,4 @@
 pkg_check_modules(agent_libraries REQUIRED IMPORTED_TARGET libsystemd)
-ecvol_add_library(agent ecvol_fleet ecvol_nbd ecvol_process PkgConfig::agent_libraries)
+ecvol_add_library(agent ecvol_fleet ecvol_guest_disk ecvol_nbd ecvol_process PkgConfig::agent_libraries)
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME agent)
 ecvol_add_program(ecvol-agent ecvol_agent ecvol_command_line ecvol_guest_disk)

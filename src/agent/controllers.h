@@ -1,24 +1,31 @@
-// Finds the active controller of a volume, by asking all of its controllers at once.
+// Finds the active controller of a set, by asking all of its controllers at once.
 #pragma once
 
-#include <functional>
+#include <set>
 
 #include "agent/configuration.h"
+#include "agent/controller_search.h"
 #include "nbd/client.h"
 
 namespace ecvol::agent {
 
 struct SearchOptions {
-  std::string volume;  // NAME[@IDENTITY]. Empty for an operation on the whole set.
+  // Either the UUID of a set, or its name in the configuration.
+  std::string set_uuid;
+  std::string set_name;
   TimePoint deadline = kNoDeadline;
   std::function<bool()> is_cancelled;  // Optional, and polled.
+  // The controller that the caller is connected to.
   std::string excluded_address;
-  std::optional<std::string> set_name;  // The default is the set of `volume`.
+  uint64_t excluded_term = 0;
+  // No request depends on the set yet, so the result is kNotFound if every address serves another set.
+  bool may_be_unknown = false;
 };
 
 struct ControllerConnection {
   std::unique_ptr<NbdClient> client;
   std::string address;
+  uint64_t term = 0;  // 0 if the controller became active during the handshake.
 };
 
 // What an EIO from a controller means for its client.
@@ -28,61 +35,72 @@ enum class ErrorScope : uint8_t {
   kSet,         // No controller that answers is able to serve.
 };
 
+// Empty unless `export_name` has an identity.
+std::string get_set_uuid(const std::string& export_name);
+
 // Each call tries the controllers until one answers. Errors:
-//   kNotFound, kPermissionDenied  the answer of a controller
+//   kNotFound, kPermissionDenied  the answer of the set's active controller
 //   kUnauthenticated              TLS failed with every controller
 //   kDeadlineExceeded             no answer before the deadline or the cancellation; the outcome is unknown
 class Controllers {
  public:
-  // `process` is a worker's client.
-  Controllers(ConfigurationSource source, Configuration configuration, nbd::ProcessIdentity process = {})
-      : source_(std::move(source)), process_(std::move(process)), configuration_(std::move(configuration)) {}
+  Controllers(ConfigurationSource source, Configuration configuration)
+      : source_(std::move(source)), configuration_(std::move(configuration)) {}
 
   const Configuration& get_configuration() const { return configuration_; }
-
+  bool has_fleet() const { return !configuration_.sets.contains(""); }
   std::vector<std::string> list_set_names();
-  // The name of the set to search. A plain volume name needs an answer of every set, and gives kPermissionDenied if two
-  // have it.
-  Task<Result<std::string>> find_set(SearchOptions search);
-  // Identifies a result of find_set(). Unlike the name, it survives the renaming of the set in the fleet's file.
-  std::string get_set_key(const std::string& set_name) const;
 
+  // Needs `search.set_uuid`.
   Task<Result<ControllerConnection>> connect_to_export(SearchOptions search, NbdClientOptions options);
   Task<Result<nbd::NegotiatedExport>> query_export(SearchOptions search, std::string export_name);
-  Task<Result<std::vector<std::string>>> list_exports(SearchOptions search);
   Task<Result<std::vector<std::string>>> list_bitmaps(SearchOptions search, std::string export_name);
-  // Sets the request's host.
+  // Asks all sets.
+  Task<Result<std::vector<std::string>>> list_exports(SearchOptions search);
+  // Sets the request's host. An identity in `request.volume` selects the set.
   Task<Result<std::vector<nbd::AttachmentEntry>>> run_operation(SearchOptions search, nbd::AttachmentRequest request);
-  bool has_standbys(const std::string& volume) { return find_controllers(volume).size() > 1; }
+  bool has_standbys(const std::string& set_uuid) { return find_controllers(set_uuid).size() > 1; }
   // Asks every controller once. It takes at most a second, and cannot fail.
-  Task<ErrorScope> find_error_scope(std::string volume, std::string failed_address);
+  Task<ErrorScope> find_error_scope(std::string set_uuid, std::string failed_address);
   // Asks every controller of every set for its readiness, in the background. A standby learns that this host reaches
   // it.
   void announce_host();
 
  private:
   template <typename T>
-  using Attempt = std::function<Task<Result<T>>(FileDescriptor socket, HostPort address, nbd::ClientTls tls)>;
-
-  struct VolumeLookup;
+  struct Answer {
+    T value;
+    std::string address;
+    uint64_t term = 0;
+  };
+  using Replies = std::vector<std::string>;
+  struct Option {
+    uint32_t option = 0;
+    std::string data;
+    uint32_t reply_type = 0;
+  };
 
   void reload_configuration();
-  // Answers without a search: without a fleet, or if the identity in `volume` is of a set that was found earlier.
-  std::optional<std::string> get_known_set(const std::string& volume) const;
-  Task<Status> ask_set_for_volume(SearchOptions search, VolumeLookup& lookup);
-  // Empty unless the volume's set is known.
-  std::vector<HostPort> find_controllers(const std::string& volume);
+  // Those of all sets, unless the set has been found under one name.
+  std::vector<HostPort> find_controllers(const std::string& set_uuid);
+  // Several UUIDs mean that the addresses disagree, and have never agreed.
+  Task<Result<std::set<std::string>>> identify_sets(SearchOptions search, std::vector<HostPort> addresses);
+  // Fails with kFailedPrecondition if `search.may_be_unknown`, and every address serves another set.
   template <typename T>
-  Task<Result<T>> ask_controllers(SearchOptions search, Attempt<T> attempt);
-  Task<Result<std::vector<std::string>>> exchange_option(SearchOptions search, uint32_t option, std::string data,
-                                                         uint32_t reply_type);
+  Task<Result<Answer<T>>> ask_addresses(SearchOptions search, std::vector<HostPort> addresses,
+                                        typename ControllerSearch<T>::Attempt attempt);
+  template <typename T>
+  Task<Result<Answer<T>>> ask_controllers(SearchOptions search, typename ControllerSearch<T>::Attempt attempt);
+  Task<Result<Replies>> ask_configured_set(SearchOptions search, ControllerSearch<Replies>::Attempt attempt);
+  Task<Result<Replies>> exchange_option(SearchOptions search, Option option);
 
   const ConfigurationSource source_;
-  const nbd::ProcessIdentity process_;
   Configuration configuration_;
   TimePoint load_time_ = get_time();
   Status load_status_;
-  std::map<std::string, std::string> set_names_;  // By the set's UUID.
+  std::map<std::string, std::string> set_names_;  // By the set's UUID: the name under which it has last answered.
+  // Those that have since missed a deadline. A controller of another name may have taken such a set over.
+  std::set<std::string> silent_set_uuids_;
 };
 
 }  // namespace ecvol::agent

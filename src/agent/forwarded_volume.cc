@@ -119,7 +119,7 @@ void ForwardedVolume::finish_request(Request& request, Status status) {
 }
 
 void ForwardedVolume::hold_error(Request& request, Status error) {
-  if (!controllers_.has_standbys(volume_)) return finish_request(request, std::move(error));
+  if (!controllers_.has_standbys(set_uuid_)) return finish_request(request, std::move(error));
   if (!std::exchange(is_resolving_errors_, true)) resolve_held_errors();
   if (get_time() < set_outage_end_time_) return finish_request(request, std::move(error));
   request.result_ = std::move(error);
@@ -135,7 +135,7 @@ DetachedTask ForwardedVolume::resolve_held_errors() {
   bool is_error_outdated = false;
   do {
     const TimePoint connect_time = connect_time_;
-    const ErrorScope scope = co_await controllers_.find_error_scope(volume_, connection_.address);
+    const ErrorScope scope = co_await controllers_.find_error_scope(set_uuid_, connection_.address);
     set_outage_end_time_ = scope == ErrorScope::kSet ? get_time() + kSetOutageLifetime : TimePoint::min();
     if (scope == ErrorScope::kController) {
       if (!std::exchange(is_error_outdated, true))
@@ -205,10 +205,11 @@ DetachedTask ForwardedVolume::maintain_connection() {
 std::optional<std::string_view> ForwardedVolume::find_close_reason() {
   if (!connection_.client->is_connected()) return "the connection was lost";
   if (is_outdated() && (sent_.empty() || is_stalled())) return "";
-  if (!is_stalled()) return std::nullopt;
-  if (get_time() >= get_request_deadline()) return "the request timeout has expired";
+  // Under a rate limit, the requests of a closed client would be answered for a long time without a stall.
   const auto has_closed_client = [](const Request* request) { return request->client_.is_closed; };
   if (!confirm_clients() || std::ranges::any_of(sent_, has_closed_client)) return "a client has closed its connection";
+  if (!is_stalled()) return std::nullopt;
+  if (get_time() >= get_request_deadline()) return "the request timeout has expired";
   const uint32_t segment_count = connection_.client->query_received_segment_count();
   if (std::exchange(segment_count_, segment_count) != segment_count) segment_time_ = get_time();
   if (get_time() >= std::max(segment_time_, connect_time_) + kSilenceTimeout) return "the server sends no packets";
@@ -229,7 +230,7 @@ Task<> ForwardedVolume::close_connection(std::string_view reason) {
 }
 
 Task<Result<ControllerConnection>> ForwardedVolume::search_controller(SearchOptions search) {
-  search.volume = volume_;
+  search.set_uuid = set_uuid_;
   search.deadline = std::min(get_request_deadline(), get_time() + kMaxSearchDuration);
   return controllers_.connect_to_export(std::move(search), {.export_name = volume_ + "+" + attachment_id_,
                                                             .uses_block_status = true,
@@ -270,8 +271,8 @@ Task<> ForwardedVolume::connect_to_controller() {
 Task<> ForwardedVolume::try_other_controllers() {
   const uint64_t generation = required_generation_;
   const auto has_stall_ended = [this] { return !is_stalled() || find_close_reason(); };
-  Result<ControllerConnection> connection =
-      co_await search_controller({.is_cancelled = has_stall_ended, .excluded_address = connection_.address});
+  Result<ControllerConnection> connection = co_await search_controller(
+      {.is_cancelled = has_stall_ended, .excluded_address = connection_.address, .excluded_term = connection_.term});
   if (connection.ok()) {
     co_await close_connection("another controller is active");
     use_connection(*std::move(connection), generation);

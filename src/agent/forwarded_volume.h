@@ -57,6 +57,7 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   ForwardedVolume(Controllers& controllers, std::string volume, std::string attachment_id, std::string bitmap_name = {})
       : controllers_(controllers),
         volume_(std::move(volume)),
+        set_uuid_(get_set_uuid(volume_)),
         attachment_id_(std::move(attachment_id)),
         bitmap_name_(std::move(bitmap_name)) {}
 
@@ -99,6 +100,7 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
 
   Controllers& controllers_;
   const std::string volume_;
+  const std::string set_uuid_;
   const std::string attachment_id_;
   const std::string bitmap_name_;
   std::vector<LocalClient*> clients_;

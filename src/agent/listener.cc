@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "agent/client_process.h"
+#include "agent/set_memory.h"
 #include "agent/sweep.h"
 #include "agent/worker.h"
 #include "io/acceptor.h"
@@ -46,6 +47,17 @@ Result<Process> open_peer_process(int socket) {
   return Process::open_process(credentials.pid);
 }
 
+Result<FileDescriptor> open_private_directory(const std::string& path) {
+  mkdir(path.c_str(), S_IRWXU);
+  FileDescriptor directory(open(path.c_str(), O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat directory_status{};
+  if (!directory || fstat(directory.get(), &directory_status) != 0)
+    return make_system_error(ErrorCode::kUnavailable, errno, "cannot create the directory " + path);
+  if (directory_status.st_uid != geteuid())
+    return make_error(ErrorCode::kPermissionDenied, "{} belongs to another user", path);
+  return directory;
+}
+
 // The directory of the workers' handover sockets. A worker exists exactly while its socket accepts messages.
 class WorkerDirectory {
  public:
@@ -64,11 +76,12 @@ class WorkerDirectory {
     if (!status.ok() && !absl::IsNotFound(status)) spdlog::warn("closing a connection: {}", get_message(status));
   }
 
-  // A killed worker leaves its socket behind.
-  void remove_stale_sockets() const {
+  // A killed worker leaves its socket and its record behind.
+  void remove_stale_files() const {
     std::error_code error;
     for (const std::filesystem::path& path : std::filesystem::directory_iterator(get_path(""), error)) {
-      if (absl::IsNotFound(open_client_process(path.filename().string()).status())) unlink(path.c_str());
+      const std::string name = path.filename();
+      if (absl::IsNotFound(open_client_process(name.substr(0, name.find('.'))).status())) unlink(path.c_str());
     }
   }
 
@@ -122,16 +135,11 @@ class WorkerDirectory {
 Task<Status> run_listener(ListenerOptions options, Configuration configuration) {
   Result<Listener> listener = open_listener(options);
   if (!listener.ok()) co_return listener.status();
-  const std::string directory_path = get_worker_directory(options.source.socket_path);
-  mkdir(directory_path.c_str(), S_IRWXU);
-  FileDescriptor directory(open(directory_path.c_str(), O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  struct stat directory_status{};
-  if (!directory || fstat(directory.get(), &directory_status) != 0)
-    co_return make_system_error(ErrorCode::kUnavailable, errno, "cannot create the directory " + directory_path);
-  if (directory_status.st_uid != geteuid())
-    co_return make_error(ErrorCode::kPermissionDenied, "{} belongs to another user", directory_path);
+  Result<FileDescriptor> directory = open_private_directory(get_worker_directory(options.source.socket_path));
+  ECVOL_CO_RETURN_IF_ERROR(directory.status());
+  ECVOL_CO_RETURN_IF_ERROR(open_private_directory(get_set_directory(options.source.socket_path)).status());
   std::signal(SIGCHLD, SIG_IGN);  // The kernel reaps the workers.
-  const WorkerDirectory workers(std::move(directory), std::move(options.command_line));
+  const WorkerDirectory workers(*std::move(directory), std::move(options.command_line));
   Acceptor acceptor(*std::move(listener),
                     [&workers](FileDescriptor connection) { workers.pass_connection(std::move(connection)); });
   spdlog::info("listening on {} as host {}", options.source.socket_path, configuration.host.name);
@@ -139,7 +147,7 @@ Task<Status> run_listener(ListenerOptions options, Configuration configuration) 
   Controllers controllers(std::move(options.source), std::move(configuration));
   for (Status last_status;;) {
     const TimePoint next_sweep_time = get_time() + kSweepInterval;
-    workers.remove_stale_sockets();
+    workers.remove_stale_files();
     controllers.announce_host();
     const Status status = co_await sweep_all_sets(controllers, next_sweep_time);
     if (std::exchange(last_status, status).code() != status.code() && !status.ok())

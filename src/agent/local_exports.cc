@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "nbd/export_name.h"
-
 namespace ecvol::agent {
 namespace {
 
@@ -15,9 +13,22 @@ class LocalExport final : public NbdExport {
  public:
   LocalExport(AttachmentTable& table, nbd::NegotiatedExport description, std::shared_ptr<ForwardedVolume> volume = {},
               Attachment* attachment = nullptr)
-      : table_(table), attachment_(attachment), volume_(std::move(volume)), description_(std::move(description)) {}
+      : table_(table), attachment_(attachment), volume_(std::move(volume)), description_(std::move(description)) {
+    table_.add_export();
+  }
   ~LocalExport() override {
+    if (record_ != nullptr) record_->remove_connection(resolutions_, may_reconnect_);
     if (attachment_ != nullptr) table_.release_attachment(*attachment_);
+    table_.remove_export();
+  }
+
+  // Keeps the meaning of the names for this connection and its successors (N2).
+  Status bind_names(ProcessRecord& record, const ResolvedName& name) {
+    ECVOL_RETURN_IF_ERROR(record.add_connection(name.resolutions));
+    record_ = &record;
+    resolutions_ = name.resolutions;
+    may_reconnect_ = name.is_reconnection;
+    return {};
   }
 
   uint64_t get_size() const override { return description_.size; }
@@ -36,7 +47,9 @@ class LocalExport final : public NbdExport {
   void handle_close(NbdCloseCause cause) override {
     volume_->remove_client(client_);
     for (const auto& [name, bitmap] : bitmaps_) bitmap->remove_client(client_);
-    if (attachment_ != nullptr) attachment_->use.record_close(cause == NbdCloseCause::kDisconnectCommand);
+    const bool has_disconnect_command = cause == NbdCloseCause::kDisconnectCommand;
+    may_reconnect_ = may_reconnect(table_.is_guest(), has_disconnect_command);
+    if (attachment_ != nullptr) attachment_->use.record_close(has_disconnect_command);
   }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
@@ -100,37 +113,56 @@ class LocalExport final : public NbdExport {
   std::map<std::string, std::shared_ptr<ForwardedVolume>> bitmaps_;  // By name.
   const nbd::NegotiatedExport description_;
   LocalClient client_;
+  ProcessRecord* record_ = nullptr;
+  ProcessRecord::Resolutions resolutions_;
+  bool may_reconnect_ = false;
 };
 
 }  // namespace
 
 Task<Result<std::shared_ptr<NbdExport>>> LocalExportProvider::open_export(NbdOpenRequest request) {
   const TimePoint deadline = get_time() + kOpenTimeout;
-  const Result<ExportName> name = parse_export_name(request.name);
-  if (!name.ok()) co_return name.status();
-  const bool is_read_only = name->attachment_id == nbd::kReadOnlyAttachmentId;
-  const std::string volume = format_export_name({.name = name->name, .identity = name->identity});
-  if (!is_read_only && !name->attachment_id.empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "the agent takes no label; open '{0}', or '{0}+{1}' to read",
-                         volume, nbd::kReadOnlyAttachmentId);
+  Result<ResolvedName> resolved = co_await resolver_.resolve_name(request.name, deadline);
+  ECVOL_CO_RETURN_IF_ERROR(resolved.status());
+  const ExportName& name = resolved->name;
+  std::shared_ptr<LocalExport> local_export;
+  if (request.is_query || !name.snapshot_name.empty()) {
+    const Result<nbd::NegotiatedExport> description =
+        co_await controllers_.query_export(attachments_.make_open_search(deadline), format_export_name(name));
+    ECVOL_CO_RETURN_IF_ERROR(description.status());
+    if (request.is_query) co_return std::make_shared<LocalExport>(attachments_, *description);
+    if (!name.snapshot_nonce) {
+      // The description is the export name with the nonce, without which a reconnection could reach other content.
+      const std::optional<uint64_t> nonce =
+          parse_export_name(description->description).value_or(ExportName()).snapshot_nonce;
+      if (!nonce)
+        co_return make_error(ErrorCode::kInternal, "the description '{}' has no nonce", description->description);
+      resolved->set_snapshot_nonce(*nonce);
+    }
+    const auto snapshot = std::make_shared<ForwardedVolume>(
+        controllers_, format_export_name({name.name, name.identity, "", name.snapshot_name, name.snapshot_nonce}),
+        std::string(nbd::kReadOnlyAttachmentId));
+    local_export = std::make_shared<LocalExport>(attachments_, *description, snapshot);
+  } else {
+    const std::string volume = format_export_name({.name = name.name, .identity = name.identity});
+    const Result<Attachment*> attachment = co_await attachments_.acquire_attachment(
+        volume, resolved->name_use, name.attachment_id == nbd::kReadOnlyAttachmentId, deadline);
+    if (absl::IsNotFound(attachment.status()) && resolved->is_reconnection) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "this process may still be using an earlier volume named {}; restart it, or open the "
+                           "NAME@IDENTITY of `ecvol volume show`: {}",
+                           name.name, get_message(attachment.status()));
+    }
+    ECVOL_CO_RETURN_IF_ERROR(attachment.status());
+    const Result<nbd::NegotiatedExport> description = co_await (*attachment)->volume->renew_connection(deadline);
+    if (!description.ok()) {
+      attachments_.release_attachment(**attachment);
+      co_return description.status();
+    }
+    local_export = std::make_shared<LocalExport>(attachments_, *description, (*attachment)->volume, *attachment);
   }
-  if (request.is_query || !name->snapshot_name.empty()) {
-    Result<nbd::NegotiatedExport> description =
-        co_await controllers_.query_export({.volume = volume, .deadline = deadline}, request.name);
-    if (!description.ok()) co_return description.status();
-    if (request.is_query) co_return std::make_shared<LocalExport>(attachments_, *std::move(description));
-    // The description is the export name with the identity and the nonce, so no reconnection reaches other content.
-    const auto snapshot = std::make_shared<ForwardedVolume>(controllers_, description->description,
-                                                            std::string(nbd::kReadOnlyAttachmentId));
-    co_return std::make_shared<LocalExport>(attachments_, *std::move(description), snapshot);
-  }
-  const Result<Attachment*> attachment = co_await attachments_.acquire_attachment(volume, is_read_only, deadline);
-  if (!attachment.ok()) co_return attachment.status();
-  Result<nbd::NegotiatedExport> description = co_await (*attachment)->volume->renew_connection(deadline);
-  if (description.ok())
-    co_return std::make_shared<LocalExport>(attachments_, *std::move(description), (*attachment)->volume, *attachment);
-  attachments_.release_attachment(**attachment);
-  co_return description.status();
+  ECVOL_CO_RETURN_IF_ERROR(local_export->bind_names(record_, *resolved));
+  co_return local_export;
 }
 
 Task<Result<std::vector<std::string>>> LocalExportProvider::list_exports(NbdClientInfo /*client*/) {
@@ -140,9 +172,11 @@ Task<Result<std::vector<std::string>>> LocalExportProvider::list_exports(NbdClie
 Task<Result<std::vector<std::string>>> LocalExportProvider::list_bitmaps(NbdOpenRequest request) {
   const Result<ExportName> name = parse_export_name(request.name);
   if (!name.ok() || name->snapshot_name.empty()) co_return std::vector<std::string>();
-  SearchOptions search{.volume = format_export_name({.name = name->name, .identity = name->identity}),
-                       .deadline = get_time() + kOpenTimeout};
-  co_return co_await controllers_.list_bitmaps(std::move(search), request.name);
+  const TimePoint deadline = get_time() + kOpenTimeout;
+  const Result<ResolvedName> resolved = co_await resolver_.resolve_name(request.name, deadline);
+  ECVOL_CO_RETURN_IF_ERROR(resolved.status());
+  co_return co_await controllers_.list_bitmaps(attachments_.make_open_search(deadline),
+                                               format_export_name(resolved->name));
 }
 
 // Some clients, such as libnbd's, do not print the message of a refusal.

@@ -1,7 +1,7 @@
 // The NBD exports that a worker serves to its client process.
 #pragma once
 
-#include "agent/attachment_table.h"
+#include "agent/name_resolver.h"
 #include "nbd/export.h"
 
 namespace ecvol::agent {
@@ -11,8 +11,8 @@ inline constexpr Duration kOpenTimeout = 20s;
 
 class LocalExportProvider final : public NbdExportProvider {
  public:
-  LocalExportProvider(Controllers& controllers, AttachmentTable& attachments)
-      : controllers_(controllers), attachments_(attachments) {}
+  LocalExportProvider(Controllers& controllers, AttachmentTable& attachments, ProcessRecord& record)
+      : controllers_(controllers), attachments_(attachments), record_(record) {}
 
   Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override;
   Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) override;
@@ -22,6 +22,8 @@ class LocalExportProvider final : public NbdExportProvider {
  private:
   Controllers& controllers_;
   AttachmentTable& attachments_;
+  ProcessRecord& record_;
+  NameResolver resolver_{controllers_, attachments_, record_};
 };
 
 }  // namespace ecvol::agent

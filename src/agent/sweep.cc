@@ -9,8 +9,7 @@
 
 namespace ecvol::agent {
 
-Task<Status> sweep_attachments(Controllers& controllers, std::string set_name, TimePoint deadline) {
-  const SearchOptions search{.deadline = deadline, .set_name = std::move(set_name)};
+Task<Status> sweep_attachments(Controllers& controllers, SearchOptions search) {
   const Result<std::vector<nbd::AttachmentEntry>> entries =
       co_await controllers.run_operation(search, {.operation = nbd::AttachmentOperation::kList});
   if (!entries.ok()) co_return entries.status();
@@ -36,7 +35,7 @@ Task<Status> sweep_attachments(Controllers& controllers, std::string set_name, T
 Task<Status> sweep_all_sets(Controllers& controllers, TimePoint deadline) {
   std::vector<Task<Status>> sweeps;
   for (const std::string& name : controllers.list_set_names())
-    sweeps.push_back(sweep_attachments(controllers, name, deadline));
+    sweeps.push_back(sweep_attachments(controllers, {.set_name = name, .deadline = deadline}));
   return run_all_checked(std::move(sweeps));
 }
 

@@ -6,7 +6,7 @@
 namespace ecvol::agent {
 
 // Detaches this host's entries that have neither a process nor a worker.
-Task<Status> sweep_attachments(Controllers& controllers, std::string set_name, TimePoint deadline);
+Task<Status> sweep_attachments(Controllers& controllers, SearchOptions search);
 // The same for all sets at once.
 Task<Status> sweep_all_sets(Controllers& controllers, TimePoint deadline);
 

@@ -45,9 +45,13 @@ Task<Status> run_worker(ConfigurationSource source, Configuration configuration,
                         FileDescriptor handover_socket) {
   const Result<Process> process = open_client_process(client_key);
   if (!process.ok()) co_return process.status();
-  Controllers controllers(source, std::move(configuration), get_process_identity(*process));
+  const std::string handover_path = get_worker_directory(source.socket_path) + "/" + client_key;
+  Result<ProcessRecord> record = ProcessRecord::load(handover_path + kRecordExtension, configuration.host);
+  if (!record.ok()) co_return record.status();
+  configuration.host = record->get_host();
+  Controllers controllers(source, std::move(configuration));
   AttachmentTable attachments(controllers, *process, std::filesystem::absolute(source.socket_path).parent_path());
-  LocalExportProvider provider(controllers, attachments);
+  LocalExportProvider provider(controllers, attachments, *record);
   const Result<std::unique_ptr<NbdServer>> server = NbdServer::create(
       EventLoop::get_current(), provider,
       {.handshake_timeout = 3 * kOpenTimeout, .transfer_timeout = kClientTimeout, .stall_timeout = kClientTimeout});
@@ -55,9 +59,10 @@ Task<Status> run_worker(ConfigurationSource source, Configuration configuration,
   HandoverReceiver receiver(std::move(handover_socket), **server);
 
   co_await wait_for_process_exit(*process);
-  unlink((get_worker_directory(source.socket_path) + "/" + client_key).c_str());
+  unlink(handover_path.c_str());
   attachments.handle_process_exit();
   co_await attachments.wait_for_detachment();
+  unlink((handover_path + kRecordExtension).c_str());
   // Operations may still be waiting for a controller, and they use the objects above.
   std::_Exit(0);
 }

@@ -10,7 +10,7 @@ namespace ecvol::agent {
 Task<Status> run_worker(ConfigurationSource source, Configuration configuration, std::string client_key,
                         FileDescriptor handover_socket);
 
-// Holds the workers' handover sockets, which are named by the keys of their clients.
+// Holds the workers' handover sockets and their records, which are named by the keys of their clients.
 inline std::string get_worker_directory(const std::string& socket_path) {
   return socket_path + ".workers";
 }

@@ -68,6 +68,7 @@ CLI::App& add_request_command(CLI::App& parent, CommandContext& context, const C
     if (arguments->value("force", false) && !context.timeout) context.timeout = kForcedClaimTimeout;
     const Result<Json> response = context.make_client().send_request(operation, *arguments);
     ECVOL_RETURN_IF_ERROR(response.status());
+    if (context.confirm_request) ECVOL_RETURN_IF_ERROR(context.confirm_request());
     context.print_result(*response, format_response(*response));
     return {};
   });

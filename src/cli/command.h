@@ -33,7 +33,8 @@ struct CommandContext {
   std::string credentials_directory{};
   std::string fleet_path{};
   std::string set_name{};  // If set, an admin command goes to this set of the fleet, and not to `socket_path`.
-  std::function<Status()> locate_set{};  // Optional. It precedes an admin command, and sets `set_name`.
+  std::function<Status()> locate_set{};       // Optional. It precedes an admin command, and sets `set_name`.
+  std::function<Status()> confirm_request{};  // Optional. It follows the request of add_request_command().
   bool is_json = false;
   std::optional<Duration> timeout;
   int exit_code = kExitSuccess;  // A command sets it only if its result has exit codes of its own.

@@ -65,10 +65,27 @@ std::string join_set_names(const std::vector<Json>& volumes) {
                        [](std::string* text, const Json& volume) { *text += volume.value("set", ""); });
 }
 
-Result<Json> locate_volume(const Inventory& inventory, const std::string& name, bool ignores_down_sets = false) {
-  const std::vector<Json> matches = inventory.find_volumes(name);
+// For a decision about a name. A damaged catalog may hide it, so such a set counts as down.
+Inventory take_name_inventory(const FleetClient& client) {
+  Inventory inventory = take_inventory(client);
+  for (const SetReport& report : inventory.reports) {
+    if (!report.response.ok() || !report.status->is_catalog_damaged) continue;
+    inventory.down_sets.push_back(
+        {{"name", report.set->name}, {"message", fmt::format("set {} has a damaged catalog", report.set->name)}});
+  }
+  return inventory;
+}
+
+Result<Json> locate_volume(const Inventory& inventory, const std::string& name) {
+  std::vector<Json> matches;
+  std::vector<Json> backups;  // They have the name of their source.
+  for (Json& volume : inventory.find_volumes(name)) {
+    if (volume.at("identity") == name) return volume;
+    (volume.value("is_backup", false) ? backups : matches).push_back(std::move(volume));
+  }
   if (matches.size() == 1) {
-    if (inventory.down_sets.empty() || ignores_down_sets || matches[0].at("identity") == name) return matches[0];
+    const auto is_own_set = [&](const Json& set) { return set.at("name") == matches[0].at("set"); };
+    if (std::ranges::all_of(inventory.down_sets, is_own_set)) return matches[0];
     return make_error(ErrorCode::kUnavailable,
                       "set {} has a volume '{}', but a set that is down may have another; select one with --set; {}",
                       join_set_names(matches), name, inventory.describe_down_sets());
@@ -77,8 +94,10 @@ Result<Json> locate_volume(const Inventory& inventory, const std::string& name, 
     return make_error(ErrorCode::kFailedPrecondition, "the sets {} each have a volume '{}'; select one with --set",
                       join_set_names(matches), name);
   }
-  if (inventory.down_sets.empty()) return make_error(ErrorCode::kNotFound, "no set has a volume '{}'", name);
-  return make_error(ErrorCode::kUnavailable, "no set that answers has a volume '{}'; {}", name,
+  const std::string hint =
+      backups.empty() ? "" : fmt::format("; its backup in set {} needs --set", join_set_names(backups));
+  if (inventory.down_sets.empty()) return make_error(ErrorCode::kNotFound, "no set has a volume '{}'{}", name, hint);
+  return make_error(ErrorCode::kUnavailable, "no set that answers has a volume '{}'{}; {}", name, hint,
                     inventory.describe_down_sets());
 }
 
@@ -91,34 +110,63 @@ Status check_name_unused(const Inventory& inventory, const std::string& name, bo
                     inventory.describe_down_sets(), name);
 }
 
-// Of two concurrent creations of one name, at least the later one sees the other's volume.
-Result<Json> confirm_new_volume(const FleetClient& client, const FleetSet& set, const std::string& name,
-                                bool ignores_down_sets) {
-  const Inventory inventory = take_inventory(client);
-  std::vector<Json> others = inventory.find_volumes(name);
-  const auto own = std::ranges::find(others, set.name, [](const Json& volume) { return volume.value("set", ""); });
-  if (own == others.end()) {
-    return make_error(ErrorCode::kUnavailable, "volume '{}' was created in set {}, which does not list it now; {}",
-                      name, set.name, inventory.describe_down_sets());
+// A change that has given names to volumes of one set.
+struct NameChange {
+  std::string set_name;
+  std::vector<std::string> names;
+  std::string former_name;  // Of a renamed volume. Empty for new volumes.
+  bool ignores_down_sets = false;
+};
+
+Status undo_name_change(const FleetClient& client, const NameChange& change, const std::vector<Json>& volumes) {
+  const Result<const FleetSet*> set = client.get_fleet().find_set(change.set_name);
+  ECVOL_RETURN_IF_ERROR(set.status());
+  Status status;
+  for (const Json& volume : volumes) {
+    Json arguments = {{"name", volume.at("identity")}};
+    if (!change.former_name.empty()) arguments["new_name"] = change.former_name;
+    status.Update(
+        client.send_change(**set, change.former_name.empty() ? "volume/delete" : "volume/rename", arguments).status());
   }
-  Json volume = std::move(*own);
-  others.erase(own);
-  if (others.empty() && (inventory.down_sets.empty() || ignores_down_sets)) return volume;
-  const Status status = client.send_change(set, "volume/delete", {{"name", volume.at("identity")}}).status();
-  return make_error(
-      ErrorCode::kAborted, "{}; {}",
-      others.empty() ? inventory.describe_down_sets()
-                     : fmt::format("volume '{}' was created in set {} at the same time", name, join_set_names(others)),
-      status.ok() ? "this creation is undone" : "this creation could not be undone: " + get_message(status));
+  return status;
+}
+
+// Of two concurrent changes that give one name, at least the later one sees the other's volume, and is undone. Returns
+// the named volumes.
+Result<std::vector<Json>> confirm_name_change(const FleetClient& client, const NameChange& change) {
+  const Inventory inventory = take_name_inventory(client);
+  std::vector<Json> volumes;
+  std::string conflict = change.ignores_down_sets ? "" : inventory.describe_down_sets();
+  for (const std::string& name : change.names) {
+    std::vector<Json> others = inventory.find_volumes(name);
+    const auto own =
+        std::ranges::find(others, change.set_name, [](const Json& volume) { return volume.value("set", ""); });
+    if (own == others.end()) {
+      return make_error(ErrorCode::kUnavailable, "set {} got the volume '{}', but does not list it now; {}",
+                        change.set_name, name, inventory.describe_down_sets());
+    }
+    volumes.push_back(std::move(*own));
+    others.erase(own);
+    if (!others.empty())
+      conflict = fmt::format("set {} got a volume '{}' at the same time", join_set_names(others), name);
+  }
+  if (conflict.empty()) return volumes;
+  const Status status = undo_name_change(client, change, volumes);
+  return make_error(ErrorCode::kAborted, "{}; {}", conflict,
+                    status.ok() ? "this change is undone" : "this change could not be undone: " + get_message(status));
+}
+
+Result<FleetClient> create_naming_client(const CommandContext& context, bool ignores_down_sets) {
+  return FleetClient::create(context,
+                             context.timeout.value_or(ignores_down_sets ? kFleetQueryTimeout : kFleetChangeTimeout));
 }
 
 Status run_fleet_volume_creation(const CommandContext& context, const FleetVolumeOptions& options, Json arguments) {
-  const Result<FleetClient> client = FleetClient::create(
-      context, context.timeout.value_or(options.ignores_down_sets ? kFleetQueryTimeout : kFleetChangeTimeout));
+  const Result<FleetClient> client = create_naming_client(context, options.ignores_down_sets);
   ECVOL_RETURN_IF_ERROR(client.status());
   arguments["name"] = options.name;
   const uint64_t size = arguments.at("size_bytes");
-  Inventory inventory = take_inventory(*client);
+  Inventory inventory = take_name_inventory(*client);
   ECVOL_RETURN_IF_ERROR(check_name_unused(inventory, options.name, options.ignores_down_sets));
   Result<const FleetSet*> set =
       context.set_name.empty() ? choose_set(inventory.reports, size) : client->get_fleet().find_set(context.set_name);
@@ -132,10 +180,11 @@ Status run_fleet_volume_creation(const CommandContext& context, const FleetVolum
     set = choose_set(inventory.reports, size);
     if (!set.ok()) return status;
   }
-  const Result<Json> volume = confirm_new_volume(*client, **set, options.name, options.ignores_down_sets);
-  ECVOL_RETURN_IF_ERROR(volume.status());
-  context.print_result(
-      *volume, fmt::format("Created volume {} with {} in set {}.", options.name, format_size(size), (*set)->name));
+  const Result<std::vector<Json>> volumes =
+      confirm_name_change(*client, {(*set)->name, {options.name}, "", options.ignores_down_sets});
+  ECVOL_RETURN_IF_ERROR(volumes.status());
+  context.print_result(volumes->front(), fmt::format("Created volume {} with {} in set {}.", options.name,
+                                                     format_size(size), (*set)->name));
   return {};
 }
 
@@ -162,7 +211,7 @@ Status run_fleet_volume_list(CommandContext& context, const std::string& sort_ke
 Status run_fleet_volume_search(const CommandContext& context, const std::string& name) {
   const Result<FleetClient> client = FleetClient::create(context, context.timeout.value_or(kFleetQueryTimeout));
   ECVOL_RETURN_IF_ERROR(client.status());
-  const Result<Json> volume = locate_volume(take_inventory(*client), name);
+  const Result<Json> volume = locate_volume(take_name_inventory(*client), name);
   if (volume.ok()) context.print_result(*volume, volume->at("set"));
   return volume.status();
 }
@@ -177,7 +226,7 @@ Result<Json> read_fleet_statistics(const CommandContext& context) {
   return std::move(inventory.volumes);
 }
 
-// Sets context.set_name for a command of `ecvol volume`, and checks the names that it would add.
+// Sets context.set_name for a command of `ecvol volume`, and checks the names that it adds, before and after.
 Status locate_command_volume(CommandContext& context, const CLI::App& command, bool ignores_down_sets) {
   const auto get_values = [&](const char* name) {
     const CLI::Option* const option = command.get_option_no_throw(name);
@@ -188,15 +237,25 @@ Status locate_command_volume(CommandContext& context, const CLI::App& command, b
   const std::vector<std::string> new_names = get_values(is_clone ? "NAME" : "NEW_NAME");
   if (!context.set_name.empty() && new_names.empty()) return {};
   if (names.empty()) return absl::InvalidArgumentError("name a volume, or use `ecvol fleet host` for all of a host's");
-  const Result<FleetClient> client = FleetClient::create(context, context.timeout.value_or(kFleetQueryTimeout));
+  const Result<FleetClient> client = new_names.empty()
+                                         ? FleetClient::create(context, context.timeout.value_or(kFleetQueryTimeout))
+                                         : create_naming_client(context, ignores_down_sets);
   ECVOL_RETURN_IF_ERROR(client.status());
-  const Inventory inventory = take_inventory(*client);
+  const Inventory inventory = take_name_inventory(*client);
   for (const std::string& name : new_names)
     ECVOL_RETURN_IF_ERROR(check_name_unused(inventory, name, ignores_down_sets));
-  if (!context.set_name.empty()) return {};
-  const Result<Json> volume = locate_volume(inventory, names[0], ignores_down_sets);
-  if (volume.ok()) context.set_name = volume->at("set");
-  return volume.status();
+  if (context.set_name.empty()) {
+    const Result<Json> volume = locate_volume(inventory, names[0]);
+    ECVOL_RETURN_IF_ERROR(volume.status());
+    context.set_name = volume->at("set");
+  }
+  if (new_names.empty()) return {};
+  NameChange change{context.set_name, new_names, is_clone ? "" : names[0], ignores_down_sets};
+  // The volume may be given by its identity.
+  if (const std::vector<Json> volumes = inventory.find_volumes(names[0]); !is_clone && !volumes.empty())
+    change.former_name = volumes[0].at("name");
+  context.confirm_request = [client = *client, change] { return confirm_name_change(client, change).status(); };
+  return {};
 }
 
 Status run_host_command(CommandContext& context, const std::string& verb, const Json& arguments) {

@@ -129,13 +129,23 @@ class DiskGrower {
       ECVOL_RETURN_IF_ERROR(run_qmp("blockdev-del", {{"node-name", new_name}}).status());
     }
     node_options_["node-name"] = new_name;
-    ECVOL_RETURN_IF_ERROR(run_qmp("blockdev-add", node_options_).status());
+    ECVOL_RETURN_IF_ERROR(add_node());
     if (const Status status = select_file_node(new_name); !status.ok()) {
       run_qmp("blockdev-del", {{"node-name", new_name}}).IgnoreError();
       return status;
     }
     ECVOL_RETURN_IF_ERROR(run_qmp("blockdev-del", {{"node-name", old_name}}).status());
     return load_nodes();
+  }
+
+  // The agent refuses a plain name that the guest's volume has lost. The label comes second, because the worker of a
+  // guest that has run since release 5.0.0 refuses that.
+  Status add_node() {
+    const Status status = run_qmp("blockdev-add", node_options_).status();
+    const std::string export_name = node_options_.at("export");
+    if (status.ok() || export_name.find_first_of("@+") != std::string::npos) return status;
+    node_options_["export"] = export_name + "+" + kSameVolumeLabel;
+    return run_qmp("blockdev-add", node_options_).ok() ? Status() : status;
   }
 
   // This command keeps the format node's other options. blockdev-reopen needs them all, and QEMU does not report them.

@@ -8,6 +8,9 @@
 
 namespace ecvol::agent {
 
+// NAME+same opens the volume that the process has open as NAME, also after a rename.
+inline constexpr char kSameVolumeLabel[] = "same";
+
 struct GrowOptions {
   std::string domain;
   std::string target;            // Such as "vda".

@@ -103,9 +103,8 @@ def test_reader_whose_worker_was_killed_reaches_no_later_volume_of_its_name(clus
     agent.signal_worker(reader.process.pid, signal.SIGKILL)
     cluster.run_admin("volume", "rename", "db", "old")
     cluster.create_volume("db", "8MiB")
-    with pytest.raises(NbdError):
-        reader.connect(agent.get_uri("db+ro"))
-    assert "earlier volume named db" in agent.log_path.read_text()
+    write_pattern(f"{cluster.uri}/old", 1)
+    assert reader.connect(agent.get_uri("db+ro")).read_values() == [1]
 
 
 @pytest.mark.parametrize("export_name, arguments", [("db", GUEST), ("db+ro", GUEST), ("db", ())])
@@ -174,6 +173,28 @@ def test_attachment_ends_with_the_last_connection(cluster, agent, start_client, 
         with pytest.raises(NbdError):
             start_client(agent.get_uri("db"))
         client.kill()
+    wait_for_holders(cluster)
+
+
+def test_snapshot_connection_outlives_its_process(cluster, agent, start_client):
+    cluster.run_admin("snapshot", "create", "daily", "db")
+    client = start_client(agent.get_uri("db/daily"))
+    client.evaluate("os.fork() and os._exit(0)")
+    client.process.wait()
+    handover_directory = agent.directory / "default.sock.workers"
+    try:
+        wait_until(lambda: not any(path.is_socket() for path in handover_directory.iterdir()), "the noticed exit")
+        assert client.read_values() == [0]
+    finally:
+        client.process.stdin.close()
+    wait_until(lambda: not agent.list_workers(), "the worker's exit")
+
+
+def test_ended_process_does_not_hold_its_volume_for_its_throttled_writes(cluster, agent, start_client):
+    cluster.run_admin("volume", "set", "db", "--max-iops", 10)
+    client = start_client(agent.get_uri("db"))
+    client.evaluate("[start_write(1, 512 * index, 512) for index in range(1000)]")
+    client.kill()
     wait_for_holders(cluster)
 
 

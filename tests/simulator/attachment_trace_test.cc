@@ -2,6 +2,7 @@
 // journal/attachments.md lists them.
 #include <gtest/gtest.h>
 
+#include "attachment/name_rule.h"
 #include "simulator/attachment_set.h"
 #include "unit/base/known_bug.h"
 
@@ -68,6 +69,41 @@ TEST_F(AttachmentTraceTest, RevokedEntryStaysUntilItsProcessIsDetached) {
   EXPECT_TRUE(is_refused(start_destination(3)));
   ASSERT_TRUE(set.run_change(DetachEvent{{*evicted}}).ok());
   EXPECT_TRUE(start_destination(3).ok());
+}
+
+TEST_F(AttachmentTraceTest, RevokedEntryStaysWhenItsRunningProcessClosesTheVolume) {
+  const Result<std::string> closed = start_guest(1);
+  ASSERT_TRUE(set.run_change(DetachEvent{{*closed}, /*keeps_revoked=*/true}).ok());
+  const Result<std::string> evicted = start_guest(2);
+  evict_all();
+  ASSERT_TRUE(set.run_change(DetachEvent{{*evicted}, /*keeps_revoked=*/true}).ok());
+  set.fail_over();
+  EXPECT_EQ(start_guest(2), evicted);
+  EXPECT_TRUE(is_refused(set.open_connection(*evicted)));
+}
+
+TEST_F(AttachmentTraceTest, EachDestinationInheritsTheNameThatItsVolumeHasLost) {
+  const auto attach_by_name = [this](uint32_t pid, bool is_incoming) {
+    AttachEvent event = make_attach_event(pid, "guest", is_incoming);
+    event.plain_name = "vm";
+    event.is_name_inherited = is_incoming;
+    return set.attach_process(event);
+  };
+  set.require_ok(set.call(set.get_controller().rename_volume("db", "vm")));
+  Result<std::string> source = attach_by_name(1, /*is_incoming=*/false);
+  set.require_ok(set.call(set.get_controller().rename_volume("vm", "db")));
+  set.require_ok(set.call(set.get_controller().create_volume("vm", kBlockSize)));
+  for (const uint32_t pid : {2, 3}) {
+    const Result<std::vector<VolumeInfo>> volumes = set.call(set.get_controller().list_volumes());
+    const VolumeInfo* const volume = find_inherited_volume(*volumes, "vm", "guest");
+    ASSERT_TRUE(volume != nullptr && volume->name == "db");
+    EXPECT_EQ(find_inherited_volume(*volumes, "vm", "other guest"), nullptr);
+    const Result<std::string> destination = attach_by_name(pid, /*is_incoming=*/true);
+    ASSERT_TRUE(set.write_value(connect(destination), pid).ok());
+    ASSERT_TRUE(set.run_change(DetachEvent{{*source}}).ok());
+    source = destination;
+    set.fail_over();
+  }
 }
 
 TEST_F(AttachmentTraceTest, SecondDestinationIsRefused) {

@@ -2,12 +2,13 @@
 #include <gtest/gtest.h>
 
 #include "agent/attachment_table.h"
+#include "agent/name_lookup.h"
 #include "guest_disk/grow.h"
 
 namespace ecvol::agent {
 namespace {
 
-TEST(AttachmentUseTest, OnlyARunningGuestThatSentNoDisconnectKeepsAClosedVolume) {
+TEST(AttachmentUseTest, OnlyARunningProcessThatMayReconnectKeepsAClosedVolume) {
   enum class End : uint8_t { kFailedHandshake, kClose, kDisconnectCommand };
   for (const bool is_guest : {false, true}) {
     for (const End end : {End::kFailedHandshake, End::kClose, End::kDisconnectCommand}) {
@@ -17,7 +18,8 @@ TEST(AttachmentUseTest, OnlyARunningGuestThatSentNoDisconnectKeepsAClosedVolume)
         if (end != End::kFailedHandshake) use.record_close(end == End::kDisconnectCommand);
         EXPECT_TRUE(use.is_needed(has_process_ended));
         use.remove_handle();
-        EXPECT_EQ(use.is_needed(has_process_ended), is_guest && end != End::kDisconnectCommand && !has_process_ended);
+        const bool may_return = end == End::kFailedHandshake || (is_guest && end == End::kClose);
+        EXPECT_EQ(use.is_needed(has_process_ended), may_return && !has_process_ended);
       }
     }
   }
@@ -36,6 +38,41 @@ TEST(AttachmentUseTest, LastCloseDecides) {
     use.record_close(!is_last_disconnect);
     use.record_close(is_last_disconnect);
     EXPECT_EQ(use.is_needed(/*has_process_ended=*/false), !is_last_disconnect);
+  }
+}
+
+TEST(NameLookupTest, NameNeedsEverySetAndOneMatchUnlessItIsInherited) {
+  enum class Kind : uint8_t { kAbsent, kMatch, kInherited, kSilent, kRefusal };
+  constexpr std::array kKinds = {Kind::kAbsent, Kind::kMatch, Kind::kInherited, Kind::kSilent, Kind::kRefusal};
+  const auto make_answer = [](const std::string& set_name, Kind kind) -> SetAnswer {
+    if (kind == Kind::kSilent) return {set_name, absl::DeadlineExceededError("")};
+    if (kind == Kind::kRefusal) return {set_name, absl::PermissionDeniedError("")};
+    const nbd::AttachmentEntry entry{.volume = "db@" + set_name + ":1", .is_inherited = kind == Kind::kInherited};
+    return {set_name, std::vector(kind == Kind::kAbsent ? 0 : 1, entry)};
+  };
+  for (const Kind own : kKinds) {
+    for (const Kind other : kKinds) {
+      if (own == Kind::kInherited && other == own) continue;
+      const bool is_expected = own == Kind::kInherited || (own == Kind::kMatch && other == Kind::kAbsent);
+      std::vector answers = {make_answer("a", own), make_answer("b", other)};
+      for (int order = 0; order < 2; ++order, std::swap(answers[0], answers[1])) {
+        EXPECT_EQ(choose_volume("db", answers).value_or(nbd::AttachmentEntry()).volume == "db@a:1", is_expected)
+            << static_cast<int>(own) << " " << static_cast<int>(other);
+      }
+    }
+  }
+}
+
+TEST(ControllerSearchTest, OnlyTheActiveControllerOfTheSetRefuses) {
+  const ExpectedController expected{.set_uuid = "own", .excluded_term = 1};
+  for (const std::string set_uuid : {"", "own", "other"}) {
+    for (const uint64_t term : {0, 1, 2}) {
+      const nbd::ControllerIdentity identity{set_uuid, term};
+      const Status check = check_controller(expected, identity);
+      EXPECT_EQ(check.ok(), set_uuid == "own" && term != 1);
+      for (const Status& reply : {absl::NotFoundError(""), absl::PermissionDeniedError("")})
+        EXPECT_EQ(is_final_answer(check.ok() ? reply : check, identity), set_uuid == "own" && term == 2);
+    }
   }
 }
 

@@ -47,7 +47,7 @@ std::vector<AccessEvent> list_events(const AccessState& state) {
   }
   std::vector<AccessConnection> connections = {{"", "a"}, {"id1", "a", /*is_read_only=*/true}};
   for (const std::string id : {"id1", "id2", "label"}) {
-    events.insert(events.end(), {EvictEvent{{{id}}}, DetachEvent{{id}}});
+    events.insert(events.end(), {EvictEvent{{{id}}}, DetachEvent{{id}}, DetachEvent{{id}, /*keeps_revoked=*/true}});
     connections.push_back({id, "a"});
   }
   // A commit that had timed out.
