@@ -58,6 +58,7 @@ class Array {
                         std::function<bool()> on_held = nullptr);
   // The same for whole rows of the checksum table, which have neither an intent nor entries.
   uint64_t publish_table_rows(const std::vector<RowUpdate>& updates, Callback on_settled);
+  uint64_t get_last_batch_id() const { return last_batch_id_; }
   // Zeroes rows of freeing extents on every member, and returns when that is settled or the scope stops.
   Task<> zero_rows(std::vector<RowRange> ranges);
   // Has the block repaired, unless it has changed since `version` or its session has ended.

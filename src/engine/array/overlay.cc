@@ -166,6 +166,18 @@ absl::InlinedVector<PositionBlock, 3> Overlay::get_blocks(uint64_t row) const {
   return blocks;
 }
 
+std::vector<uint64_t> Overlay::list_rows(uint64_t last_batch_id) const {
+  std::vector<uint64_t> rows;
+  for (Bucket& bucket : buckets_) {
+    const std::lock_guard lock(bucket.mutex);
+    for (const Node* node = bucket.first.get(); node != nullptr; node = node->next.get()) {
+      if (std::ranges::any_of(node->entries, [=](const Entry& entry) { return entry.batch_id <= last_batch_id; }))
+        rows.push_back(node->row);
+    }
+  }
+  return rows;
+}
+
 bool Overlay::try_mark_invalid(uint64_t row, uint32_t position, std::optional<uint32_t> version, RowMark mark,
                                bool marks_published, std::optional<uint32_t> slot) {
   Bucket& bucket = get_bucket(row);

@@ -93,6 +93,8 @@ class Overlay {
   void prefetch_row(uint64_t row) const { __builtin_prefetch(&get_bucket(row), 1); }
   void prefetch_update(const RowUpdate& update) const;
   absl::InlinedVector<PositionBlock, 3> get_blocks(uint64_t row) const;
+  // The rows that have a block of a batch up to `last_batch_id`. It visits every bucket.
+  std::vector<uint64_t> list_rows(uint64_t last_batch_id) const;
 
   // Marks the stored block unless it has changed since `version`, or is about to be overwritten. A caller that holds
   // the row passes no version, because another row of the bucket may change it at any time.

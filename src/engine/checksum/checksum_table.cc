@@ -525,7 +525,8 @@ void ChecksumTable::suspect_member(uint32_t member, uint64_t row) {
 bool ChecksumTable::may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const {
   return exists() && was_damaged_earlier_ && uncovered_end_ != 0 &&
          get_geometry().find_table_row(layout_, location.row) &&
-         (is_all_zero({block, kBlockSize}) || verify_write_version(location, header_masks_, block));
+         (location.position >= layout_.data_count || is_all_zero({block, kBlockSize}) ||
+          verify_write_version(location, header_masks_, block));
 }
 
 void ChecksumTable::discard_table_row(uint64_t row) {

@@ -150,7 +150,7 @@ class ChecksumTable {
   // Counts a wrong block towards the distrust of its member, unless an earlier term may have discarded its row.
   void suspect_member(uint32_t member, uint64_t row);
   // A term that lacked rows of the log may have zeroed or merged into a region's current copy, for which no member is
-  // to blame.
+  // to blame. A parity has no stamp that could tell.
   bool may_be_from_earlier_merge(BlockLocation location, const uint8_t* block) const;
   // The operator's consent to believe the rows that are uncovered now without a spare block. Further damage ends it.
   void accept_unchecked_rows();

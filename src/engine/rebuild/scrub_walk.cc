@@ -54,12 +54,54 @@ Task<bool> Walker::verify_suspected_rows() {
   co_return verified_count == rows.size() && membership_.get_lost_members().is_empty();
 }
 
+Task<bool> Walker::wait_for_earlier_batches() {
+  const uint64_t last_batch_id = array_.get_last_batch_id();
+  // No window passes an undetermined row as verified.
+  const auto is_awaited = [this](uint64_t row) {
+    return row >= membership_.get_scrub_record().cursor && !array_.undetermined_rows.contains(row);
+  };
+  while (can_scrub() && std::ranges::any_of(array_.overlay.list_rows(last_batch_id), is_awaited)) {
+    if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) co_return false;
+  }
+  co_return can_scrub();
+}
+
+uint64_t Walker::count_pending_repairs() const {
+  uint64_t pending_count = 0;
+  for (const uint32_t member : context_.layout.get_all_members()) {
+    const WaitingRows& waiting = waiting_rows_[member];
+    uint64_t settled_count = waiting.has_pending_step() ? 0 : waiting.get_count();
+    for (const uint64_t row : array_.undetermined_rows.list_rows())
+      settled_count += validity_.has_mark(member, RowMark::kRepairable, row) ? 1 : 0;
+    const uint64_t marked_count = validity_.count_marks(member, RowMark::kRepairable);
+    pending_count += marked_count - std::min(marked_count, settled_count);
+  }
+  return pending_count;
+}
+
+// Tenants' reads can mark a drive's blocks as fast as they are repaired, so the wait also ends without progress.
+Task<bool> Walker::wait_for_repairs(std::function<bool()> is_cancelled) {
+  uint64_t min_pending_count = UINT64_MAX;
+  TimePoint deadline;
+  while (!is_cancelled()) {
+    if (const uint64_t pending_count = count_pending_repairs(); pending_count < min_pending_count || !can_scrub()) {
+      min_pending_count = pending_count;
+      deadline = context_.get_io_deadline() + context_.timeouts.irreversible_loss_delay;
+    }
+    if (can_scrub() && (min_pending_count == 0 || get_time() >= deadline)) co_return true;
+    if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) break;
+  }
+  co_return false;
+}
+
 Task<bool> Walker::advance_scrub() {
+  const auto is_cancelled = [this, count = cancelled_scrub_count_] { return cancelled_scrub_count_ != count; };
+  if (!co_await wait_for_earlier_batches()) co_return false;
+  if (is_cancelled()) co_return true;
   const uint64_t row_count = context_.layout.get_row_count();
   ScrubRecord& scrub = membership_.get_scrub_record();
   const uint64_t first_row = scrub.cursor;
   validity_.set_scrub_cursor(first_row);
-  const auto is_cancelled = [this, count = cancelled_scrub_count_] { return cancelled_scrub_count_ != count; };
   WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [&](const WindowPipeline::Window& window) {
     handle_findings(window.result);
     if (is_cancelled()) return false;
@@ -100,20 +142,10 @@ Task<bool> Walker::advance_scrub() {
 
   const uint64_t repaired_metadata_count = co_await array_.checkpointer.scrub_metadata();
   scrub.repaired_block_count += repaired_metadata_count;
-  // The scrub ends when its repairs have, and the blocks that cannot be repaired are listed as bad.
-  const auto has_pending_repairs = [this] {
-    for (const uint32_t member : context_.layout.get_all_members()) {
-      const WaitingRows& waiting = waiting_rows_[member];
-      uint64_t settled_count = waiting.has_pending_step() ? 0 : waiting.get_count();
-      for (const uint64_t row : array_.undetermined_rows.list_rows())
-        settled_count += validity_.has_mark(member, RowMark::kRepairable, row) ? 1 : 0;
-      if (get_target(member) && validity_.count_marks(member, RowMark::kRepairable) > settled_count) return true;
-    }
-    return false;
-  };
-  const TimePoint deadline = context_.get_io_deadline() + context_.timeouts.irreversible_loss_delay;
-  while (has_pending_repairs() && !is_cancelled() && get_time() < deadline) {
-    if (!co_await context_.scope.sleep_for(context_.options.checkpoint_interval)) co_return false;
+  if (!co_await wait_for_repairs(is_cancelled)) co_return is_cancelled();
+  if (const uint64_t pending_count = count_pending_repairs(); pending_count != 0) {
+    scrub.repaired_block_count -= std::min(scrub.repaired_block_count, pending_count);
+    scrub.corrupt_row_count = std::max(scrub.corrupt_row_count, pending_count);
   }
   // The scrub has not verified the bad blocks, for which alone the distrust matters.
   if (scrub.corrupt_row_count == 0 && validity_.count_bad_blocks() == 0 && co_await verify_suspected_rows())

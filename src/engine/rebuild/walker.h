@@ -102,6 +102,14 @@ class Walker {
   // scrub_walk.cc
   bool can_scrub() const;
   Task<bool> advance_scrub();
+  // A window takes a published block from the overlay, which hides damage that the disk has had since its write. So a
+  // pass waits until the overlay has only blocks that are written after its start. Returns false if the scrub cannot
+  // continue.
+  Task<bool> wait_for_earlier_batches();
+  // Waits for the repairs, also those of a lost member, and for the blocks that cannot be repaired to be listed as bad.
+  // Returns false if the scrub is cancelled or the scope stops.
+  Task<bool> wait_for_repairs(std::function<bool()> is_cancelled);
+  uint64_t count_pending_repairs() const;
   // Reads one repaired block of each suspected member again, which reveals a disk that loses its repairs too. Returns
   // whether every member was read.
   Task<bool> verify_suspected_rows();
