@@ -103,21 +103,23 @@ TEST_F(MirrorTest, KeptSourceTakesOverFromAPrimaryThatDiedWhileTheSetHadNoSpareM
   set_.verify_volumes();
 }
 
-TEST_F(MirrorTest, ForcedReplacementErasesTheKeptSourceOnlyIfItsPrimaryHasNoErrors) {
+TEST_F(MirrorTest, ForcedReplacementErasesTheKeptSourceOnlyIfTheSetHasRedundancy) {
   SimulatedDisk& target = copy_while_p_are_dead();
   wait_for_primary(set_, 0, target);
   const auto reuse_source = [&] {
     return set_.call(set_.get_controller().replace_disk(1, source_address_, {.force = true}));
   };
   target.add_read_fault(home_.disk_block, 32, {.is_cleared_by_write = false});
+  ASSERT_EQ(set_.get_status().members[0].media_error_count, 0);
+  EXPECT_THAT(std::string(reuse_source().message()), testing::HasSubstr("no redundancy is left"));
   set_.verify_volumes();
   set_.wait_until([](const SetStatus& status) { return status.members[0].repairable_bytes == 0; });
-  EXPECT_THAT(std::string(reuse_source().message()), testing::HasSubstr("has had media or checksum errors"));
+  EXPECT_THAT(std::string(reuse_source().message()), testing::HasSubstr("no redundancy is left"));
   set_.verify_volumes();
 
   target.clear_read_faults();
-  set_.wait_until([](const SetStatus& status) { return status.members[0].repairable_bytes == 0; });
-  set_.require_ok(set_.call(set_.get_controller().clear_disk_errors(0)));
+  set_.replace_member(2);
+  set_.wait_for_member_state(2, MemberState::kInSync);
   set_.require_ok(reuse_source());
   set_.wait_for_member_state(1, MemberState::kInSync);
   set_.verify_volumes();
@@ -135,7 +137,7 @@ TEST_F(MirrorTest, ForcedReplacementKeepsTheSourceOfADisconnectedPrimary) {
   target.power_off();
   set_.run_for(200ms);
   const Status status = set_.call(set_.get_controller().add_spare(source_address_, /*force=*/true));
-  EXPECT_THAT(std::string(status.message()), testing::HasSubstr("is disconnected"));
+  EXPECT_THAT(std::string(status.message()), testing::HasSubstr("no redundancy is left"));
   set_rebuild_paused(false);
   wait_for_primary(set_, 0, original_);
   set_.verify_volumes();
@@ -241,12 +243,19 @@ TEST_F(MirrorTest, SlowFormerDiskHoldsNoTail) {
 }
 
 TEST_F(MirrorTest, ForceReusesAConnectedFormerDisk) {
-  wait_for_primary(set_, 0, copy_while_p_are_dead());
+  // The cap keeps both disks of member 0 incomplete.
+  set_.remove_member(0);
+  set_.fill_volume(volume_);
+  set_.wait_until_destaged();
+  set_.require_ok(set_.get_controller().set_pacer_options({.max_bytes_per_second = 1}));
+  set_.replace_member(0);
+  original_.power_on();
+  set_.wait_for_session(original_);
   const std::string address = cluster_.get_address(original_);
-  set_.run_for(100ms);
   EXPECT_NE(set_.call(set_.get_controller().replace_disk(1, address, {})), Status());
   ASSERT_EQ(set_.get_status().members[0].former_address, address);
   set_.require_ok(set_.call(set_.get_controller().replace_disk(1, address, {.force = true})));
+  set_.require_ok(set_.get_controller().set_pacer_options({}));
   wait_for_primary(set_, 1, original_);
   set_.verify_volumes();
 }

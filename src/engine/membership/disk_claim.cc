@@ -26,15 +26,12 @@ Status check_former_disk(const MemberTable& table, const Superblock& superblock,
   if (!slot || !table.can_switch())
     return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use as a second disk of member {}", address,
                       member);
-  // A repair write removes the mark of a sector that stays unreadable, so the marks do not list all such blocks.
-  const SlotStatistics& statistics = table.sessions.get_statistics(member);
-  const bool has_errors = statistics.media_error_count != 0 || statistics.checksum_error_count != 0;
-  if (!table.check_failure_budget(member).ok() && table.validity.count_current_rows(*slot) != 0 &&
-      (has_errors || !table.has_session(member))) {
+  // Any sector of the primary may be unreadable although no read has failed yet.
+  if (!table.check_failure_budget(member).ok() && table.validity.count_current_rows(*slot) != 0) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "disk {} is the former disk of member {}, whose disk {} while no redundancy is left; replace the "
-                      "lost members with other disks first",
-                      address, member, has_errors ? "has had media or checksum errors" : "is disconnected");
+                      "disk {} is the former disk of member {}, and holds its only second copy while no redundancy is "
+                      "left; replace the lost members with other disks first",
+                      address, member);
   }
   if (!table.has_required_blocks(*slot, BitMask::make_single(member))) return {};
   return make_error(ErrorCode::kFailedPrecondition,
