@@ -71,6 +71,20 @@ TEST_F(FormatInputTest, OverwritesAFileSystemOnlyOnRequest) {
   EXPECT_THAT(format_disks(), FailsNaming(addresses[2]));
 }
 
+TEST_F(FormatInputTest, KeepsASetThatWasCreatedBetweenTheCheckAndTheReservation) {
+  DiskMedia& media = cluster.get_disk(addresses[2]).get_media();
+  ASSERT_TRUE(format_disks().ok());
+  const DiskImage image = media.copy_image();
+  cluster.add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (&disk.get_media() == &media && disk.is_reserved_by(operation.host)) media.restore_image(image);
+  });
+  for (const bool force : {false, true}) {
+    for (const std::string& address : addresses) cluster.get_disk(address).restore_image({});
+    options.force = force;
+    EXPECT_THAT(format_disks(), FailsNaming(addresses[2]));
+  }
+}
+
 TEST(CheckSetTest, RefusesRunningSetAndFindsWrongParity) {
   TestSet set(3, 2);
   const Home home = set.find_home(set.create_full_volume(), 5);

@@ -52,8 +52,31 @@ Status check_server_limits(const std::vector<DiskHandle>& disks, uint32_t parity
   return {};
 }
 
-Task<Status> check_formattable(DiskConnector& connector, DiskHandle& disk, bool force) {
+// The encoded superblock of each disk, by address. It is empty if the disk has none.
+using StoredSuperblocks = std::map<std::string, std::vector<uint8_t>>;
+
+Task<Result<std::vector<uint8_t>>> read_encoded_superblock(DiskHandle& disk) {
+  const Result<Superblock> superblock = co_await disk.read_superblock();
+  if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
+  co_return superblock.ok() ? encode_value(*superblock) : std::vector<uint8_t>();
+}
+
+Task<Status> check_formattable(DiskConnector& connector, DiskHandle& disk, bool force, StoredSuperblocks& superblocks) {
+  Result<std::vector<uint8_t>> superblock = co_await read_encoded_superblock(disk);
+  ECVOL_CO_RETURN_IF_ERROR(superblock.status());
+  superblocks[disk.get_address()] = *std::move(superblock);
   ECVOL_CO_RETURN_IF_ERROR(co_await check_disk_unused(connector, disk, EngineOptions().lease_duration));
+  co_return force ? Status{} : co_await disk.check_blank({});
+}
+
+// Any time can pass between check_formattable() and the reservation, which alone excludes other writers.
+Task<Status> check_unchanged(DiskHandle& disk, bool force, const StoredSuperblocks& superblocks) {
+  const Result<std::vector<uint8_t>> superblock = co_await read_encoded_superblock(disk);
+  ECVOL_CO_RETURN_IF_ERROR(superblock.status());
+  if (*superblock != superblocks.at(disk.get_address())) {
+    co_return make_error(ErrorCode::kAborted, "a set has written to disk {} since it was checked; no disk was erased",
+                         disk.get_address());
+  }
   co_return force ? Status{} : co_await disk.check_blank({});
 }
 
@@ -111,11 +134,14 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   if (!layout.ok()) co_return add_disk_address(layout.status(), smallest.get_address());
   const Result<ChecksumGeometry> checksums = place_checksum_table(*layout, options);
   if (!checksums.ok()) co_return add_disk_address(checksums.status(), smallest.get_address());
+  StoredSuperblocks superblocks;
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(
-      *disks, [&](DiskHandle& disk) { return check_formattable(connector, disk, options.force); }));
+      *disks, [&](DiskHandle& disk) { return check_formattable(connector, disk, options.force, superblocks); }));
   disks = co_await open_disks(connector, addresses, true);
   if (!disks.ok()) co_return disks.status();
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(*disks, check_still_reserved));
+  ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(
+      *disks, [&](DiskHandle& disk) { return check_unchanged(disk, options.force, superblocks); }));
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(
       *disks, [&](DiskHandle& disk) { return check_path_before_overwrite(connector, disk, kOfflineConnectTimeout); }));
 
