@@ -745,6 +745,17 @@ TEST_F(ReplacedDiskTest, AdoptionNeedsConsentIfOneOfKDisksIsAMemberWithDirtyRows
   expect_adoption_to_need_consent(original_, set_.get_disk(1));
 }
 
+TEST_F(ReplacedDiskTest, AdoptionNeedsConsentIfTheDisksWithTheDirtyRowsAreOlderCopies) {
+  std::map<uint32_t, DiskImage> older_images;
+  for (const uint32_t member : {1, 2}) older_images[member] = set_.get_disk(member).get_media().copy_image();
+  stop_after_missed_write();
+  for (const auto& [member, image] : older_images) set_.get_disk(member).restore_image(image);
+  const Status status =
+      set_.get_scheduler().run_task(adopt_set(cluster_.get_connector(), set_.get_member_addresses())).status();
+  EXPECT_THAT(get_message(status),
+              testing::AllOf(HasSubstr("member 0 lacks"), HasSubstr(cluster_.get_address(set_.get_disk(1)))));
+}
+
 TEST_F(ReplacedDiskTest, AdoptionNeedsNoConsentIfKOtherDisksHaveTheDirtyRows) {
   stop_after_missed_write();
   adopt_with_original({2, 3, 4});

@@ -104,13 +104,27 @@ Task<> restore_listed_disks(DiskConnector& connector, Superblock& superblock,
   }
 }
 
-// The addresses of the disks that may hold rows of the set, and are not listed. An address can be empty.
-std::vector<std::string> list_unlisted_disks(const Checkpoint& checkpoint,
-                                             const std::map<Uuid, std::string>& address_by_uuid) {
+// The slots whose disk is listed, and is not older than a checkpoint that it has confirmed.
+BitMask find_listed_slots(const Assembly& assembly, const std::vector<FoundDisk>& disks) {
+  const Checkpoint& checkpoint = assembly.newest->checkpoint;
+  BitMask slots;
+  for (const auto& entry : assembly.disk_by_member) slots.insert(entry.first);
+  for (const FoundDisk& disk : disks) {
+    const uint32_t slot = checkpoint.find_slot(disk.superblock->disk_uuid).value();
+    if (slot >= assembly.newest->layout.get_member_count() &&
+        disk.superblock->checkpoint.id >= checkpoint.slots[slot].confirmed) {
+      slots.insert(slot);
+    }
+  }
+  return slots;
+}
+
+// The addresses of the other disks, which may hold rows of the set. An address can be empty.
+std::vector<std::string> list_unlisted_disks(const Checkpoint& checkpoint, BitMask listed_slots) {
   std::vector<std::string> addresses;
-  for (const MemberRecord& record : checkpoint.slots) {
-    if (record.role != SlotRole::kVacant && !address_by_uuid.contains(record.disk_uuid))
-      addresses.push_back(record.address);
+  for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
+    if (checkpoint.slots[slot].role != SlotRole::kVacant && !listed_slots.contains(slot))
+      addresses.push_back(checkpoint.slots[slot].address);
   }
   return addresses;
 }
@@ -126,12 +140,15 @@ uint32_t count_unmarked_members(const Validity& validity, BitMask members, RowRa
 }
 
 // The unlisted disks cannot join the adopted set, so the loss of a row with fewer than k listed blocks would be final.
-Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assembly, const std::vector<FoundDisk>& disks,
-                                std::vector<std::string> unlisted_addresses) {
+Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assembly,
+                                const std::vector<FoundDisk>& disks) {
+  const BitMask listed_slots = find_listed_slots(assembly, disks);
+  std::vector<std::string> unlisted_addresses = list_unlisted_disks(assembly.newest->checkpoint, listed_slots);
   if (unlisted_addresses.empty()) co_return Status{};
   std::erase(unlisted_addresses, "");
   const std::string advice = fmt::format(
-      "the unlisted disks [{}] cannot join the adopted set; list further disks, or give up what only they hold with "
+      "the disks [{}] are not listed, or only as older copies, and cannot join the adopted set; list further disks, or "
+      "give up what only they hold with "
       "--accept-data-loss",
       fmt::join(unlisted_addresses, ", "));
   const Layout& layout = assembly.newest->layout;
@@ -145,15 +162,7 @@ Task<Status> check_missing_rows(DiskConnector& connector, const Assembly& assemb
   }
   if (!has_marks)
     co_return make_error(ErrorCode::kFailedPrecondition, "no listed disk has a valid state log, and {}", advice);
-  BitMask listed_members;
-  for (const auto& entry : assembly.disk_by_member) listed_members.insert(entry.first);
-  BitMask listed_slots = listed_members;
-  for (const FoundDisk& disk : disks) {
-    const Checkpoint& checkpoint = assembly.newest->checkpoint;
-    const uint32_t slot = checkpoint.find_slot(disk.superblock->disk_uuid).value();
-    if (slot >= layout.get_member_count() && disk.superblock->checkpoint.id >= checkpoint.slots[slot].confirmed)
-      listed_slots.insert(slot);
-  }
+  const BitMask listed_members = listed_slots & layout.get_all_members();
   const uint64_t row_count = layout.get_row_count();
   // A disk has billions of rows, so a range is skipped if k listed members have all of it.
   constexpr uint64_t kCheckedRowCount = 65536;
@@ -212,10 +221,7 @@ Task<Result<AdoptionReport>> adopt_set(DiskConnector& connector, std::vector<std
   }
   const Assembly assembly = assemble_set(disks);
   ECVOL_CO_RETURN_IF_ERROR(check_assembly(assembly, disks));
-  if (!accepts_data_loss) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await check_missing_rows(
-        connector, assembly, disks, list_unlisted_disks(assembly.newest->checkpoint, address_by_uuid)));
-  }
+  if (!accepts_data_loss) ECVOL_CO_RETURN_IF_ERROR(co_await check_missing_rows(connector, assembly, disks));
 
   std::vector<Task<Status>> writes;
   for (size_t index = 0; index < addresses.size(); ++index) {
