@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/discard_bad_blocks.h"
+#include "simulator/journal_region.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -383,6 +384,15 @@ TEST(FlattenTest, KeepsTheWritesThatArriveMeanwhile) {
     set.require_ok(set.delete_volume(set.source));
     set.verify_volumes();
   }
+}
+
+TEST(FlattenTest, NeedsNoJournalRecordOfItsCopiesAfterwards) {
+  CloneSet set(make_clone_options(/*destage_delay=*/10s));
+  set.require_ok(set.flatten_volume(set.freeze_and_clone()));
+  set.crash_controller();
+  EXPECT_EQ(list_data_fragments(set).size(), 0);
+  set.restart_controller();
+  set.verify_volumes();
 }
 
 TEST(FlattenTest, CrashLeavesACloneThatCanBeFlattened) {
