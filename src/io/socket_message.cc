@@ -34,8 +34,15 @@ int send_bytes(int socket, Bytes message, int flags, std::span<const int> descri
 int receive_bytes(int socket, MutableBytes message, int flags, std::vector<FileDescriptor>* descriptors) {
   iovec buffer{message.data(), message.size()};
   ControlBuffer control;
-  msghdr header{.msg_iov = &buffer, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof(control)};
-  const ssize_t size = TEMP_FAILURE_RETRY(recvmsg(socket, &header, flags | MSG_CMSG_CLOEXEC));
+  msghdr header{.msg_iov = &buffer, .msg_iovlen = 1, .msg_control = &control};
+  const auto receive = [&] {
+    header.msg_controllen = sizeof(control);
+    return TEMP_FAILURE_RETRY(recvmsg(socket, &header, flags | MSG_CMSG_CLOEXEC));
+  };
+  ssize_t size = receive();
+  // Linux tests the queue before the shutdown flag, so it reports the end of the input if the peer sends and closes
+  // between the two. That message is queued by now.
+  if (size == 0) size = receive();
   if (size <= 0) return size == 0 ? ECONNRESET : errno;
   if (const cmsghdr* const rights = CMSG_FIRSTHDR(&header)) {
     ECVOL_CHECK(descriptors != nullptr);
