@@ -248,8 +248,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     finish_turn();
   }
 
-  // The last TLS record of a request may remain in the channel after `output_` has become empty.
-  bool has_output() const { return !output_.is_empty() || channel_.has_unsent_ciphertext(); }
+  bool has_output() const { return output_.has_unsent_bytes(channel_); }
 
   void finish_turn() {
     if (!channel_.is_open() || channel_.is_input_finished()) {

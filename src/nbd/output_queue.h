@@ -17,6 +17,8 @@ class OutputQueue {
   void clear();
 
   bool is_empty() const { return sent_position_ == end_position_; }
+  // The last TLS record may remain in `channel` after the queue has become empty.
+  bool has_unsent_bytes(const Channel& channel) const { return !is_empty() || channel.has_unsent_ciphertext(); }
   uint64_t get_sent_position() const { return sent_position_; }
   uint64_t get_end_position() const { return end_position_; }
 

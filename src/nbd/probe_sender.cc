@@ -13,7 +13,7 @@ bool ProbeSender::try_send_probe() {
     return true;
   }
   // Output that is already queued serves the same purpose.
-  const auto has_output = [this] { return !output_.is_empty() || channel_.has_unsent_ciphertext(); };
+  const auto has_output = [this] { return output_.has_unsent_bytes(channel_); };
   const Bytes prefix = ServerRequest::get_reply_prefix(session_);
   if (!has_output() && prefix_length_ == prefix.size()) return false;
   // Linux delays the acknowledgement of one small packet for 40 ms, but not that of two.

@@ -134,7 +134,7 @@ void Transmission::finish_turn() {
   if (is_closed_) return;
   release_backlog_memory();
   if (channel_.is_input_finished()) stop_receiving();
-  const bool has_output = !output_.is_empty() || channel_.has_unsent_ciphertext();
+  const bool has_output = output_.has_unsent_bytes(channel_);
   if (!channel_.is_open() ||
       (!is_receiving_ && running_operation_count_ == 0 && waiting_reads_.empty() && !has_output)) {
     close();

@@ -4,6 +4,7 @@
 #include <gnutls/gnutls.h>
 
 #include <fstream>
+#include <numeric>
 
 #include "nbd/client.h"
 #include "unit/nbd/server_fixture.h"
@@ -81,6 +82,27 @@ class TlsTest : public ServerFixture {
                                     .tls = {load_client_tls_credentials(tls).value(), server_name}}))
         .code();
   }
+  // Writes and reads each of `lengths` through a Unix socket with the smallest send buffer. Nothing else uses the
+  // connection, so a request ends only if its sender notices by itself that the socket has space again.
+  Task<Status> transfer_through_small_buffer(std::vector<uint32_t> lengths) const {
+    Result<FileDescriptor> socket = co_await connect_to({get_path("socket")}, get_time() + kTestTimeout);
+    ECVOL_CO_RETURN_IF_ERROR(socket.status());
+    const int buffer_size = 1;
+    EXPECT_EQ(setsockopt(socket->get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(buffer_size)), 0);
+    const NbdClientTlsOptions tls{.psk_file = write_server_keys(), .user_name = "alice"};
+    const NbdClientOptions options{
+        .export_name = "alice-volume", .timeout = kTestTimeout, .tls = {load_client_tls_credentials(tls).value(), ""}};
+    const Result<std::unique_ptr<NbdClient>> client = co_await NbdClient::negotiate(*std::move(socket), options);
+    ECVOL_CO_RETURN_IF_ERROR(client.status());
+    for (const uint32_t length : lengths) {
+      const std::string expected = make_random_bytes(length, length);
+      std::string actual(length, '\0');
+      ECVOL_CO_RETURN_IF_ERROR(co_await execute_request(**client, Command::kWrite, 0, length, expected.data()));
+      ECVOL_CO_RETURN_IF_ERROR(co_await execute_request(**client, Command::kRead, 0, length, actual.data()));
+      EXPECT_TRUE(actual == expected) << "length=" << length;
+    }
+    co_return Status();
+  }
   std::string get_path(const std::string& name) const { return directory_.get_path(name); }
 
  private:
@@ -94,6 +116,16 @@ class TlsTest : public ServerFixture {
 
   TemporaryDirectory directory_;
 };
+
+TEST_F(TlsTest, SendsTheLastRecordWhereverTheSocketFills) {
+  start_server({.tls = {.psk_file = write_server_keys(), .is_required = true}});
+  server->add_listener(listen_on(make_unix_address(get_path("socket")).value()).value());
+  // The buffer takes 4,480 bytes, so these fill it at every offset from the end of a request.
+  std::vector<uint32_t> lengths(4480);
+  std::iota(lengths.begin(), lengths.end(), 4400);
+  for (uint32_t length = 16 * kKiB; length < kMiB; length += 16'001) lengths.push_back(length);
+  EXPECT_EQ(export_loop.run_task(transfer_through_small_buffer(lengths)), Status());
+}
 
 TEST_F(TlsTest, TransfersDataUnderAPreSharedKey) {
   start_server({.tls = {.psk_file = write_server_keys(), .is_required = true}});
