@@ -163,3 +163,16 @@ groups:
         annotations:
           summary: "A copy of a member is attached to {{ $labels.instance }}"
           runbook: /usr/share/doc/ecvol/docs/runbook.md#copy-or-move-a-set
+      - alert: EcvolBackupFailed
+        # The volume's next backup with that label ends it too.
+        expr: time() - ecvol_backup_failure_timestamp_seconds < 2 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup '{{ $labels.label }}' of volume {{ $labels.volume }} on {{ $labels.instance }} has failed"
+          runbook: /usr/share/doc/ecvol/docs/runbook.md#a-failed-backup
+      - alert: EcvolBackupOverdue
+        expr: time() - ecvol_backup_timestamp_seconds > 36 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "Volume {{ $labels.volume }} on {{ $labels.instance }} has no backup '{{ $labels.label }}' of the last 36 hours"
+          runbook: /usr/share/doc/ecvol/docs/runbook.md#a-failed-backup

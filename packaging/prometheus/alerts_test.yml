@@ -178,3 +178,17 @@ tests:
           - {labels: '{alertname="EcvolRebuildSlow", index="1"}', value: 1}
           - {labels: '{alertname="EcvolCatalogDamaged"}', value: 1}
           - {labels: '{alertname="EcvolDuplicateDisk"}', value: 1}
+
+  - name: a failed backup fires at once, and a missing one after 36 hours
+    interval: 1m
+    input_series:
+      - {series: 'ecvol_backup_timestamp_seconds{instance="a", volume="db", label="backup"}', values: 0x3600}
+      - {series: 'ecvol_backup_failure_timestamp_seconds{instance="a", volume="db", label="backup"}', values: _x60 3600x3540}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+      - expr: count by (alertname, volume) (ALERTS{alertstate="firing"})
+        eval_time: 2h
+        exp_samples: [{labels: '{alertname="EcvolBackupFailed", volume="db"}', value: 1}]
+      - expr: count by (alertname, volume) (ALERTS{alertstate="firing"})
+        eval_time: 50h
+        exp_samples: [{labels: '{alertname="EcvolBackupOverdue", volume="db"}', value: 1}]

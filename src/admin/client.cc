@@ -127,13 +127,22 @@ AdminClient::AdminClient(std::string endpoint, Duration timeout, std::string cre
   std::signal(SIGPIPE, SIG_IGN);
 }
 
+AdminClient AdminClient::copy_with_deadline(TimePoint deadline) const {
+  AdminClient client = *this;
+  client.deadline_ = deadline;
+  return client;
+}
+
 Result<Json> AdminClient::exchange_json(const std::string& operation, const Json* arguments) const {
-  const TimePoint deadline = Clock::now() + timeout_;
+  const Duration timeout =
+      std::min<Duration>(timeout_, std::chrono::ceil<std::chrono::milliseconds>(deadline_ - Clock::now()));
+  if (timeout <= Duration::zero()) return absl::DeadlineExceededError("the timeout has expired");
+  const TimePoint deadline = Clock::now() + timeout;
   Result<httplib::Client> client = make_http_client(endpoint_, credentials_directory_);
   ECVOL_RETURN_IF_ERROR(client.status());
-  client->set_connection_timeout(timeout_);
-  client->set_read_timeout(timeout_);
-  client->set_write_timeout(timeout_);
+  client->set_connection_timeout(timeout);
+  client->set_read_timeout(timeout);
+  client->set_write_timeout(timeout);
   // Client::stop() would wait for a running connect or TLS handshake.
   FileDescriptor duplicate;
   std::optional<std::stop_callback<std::function<void()>>> stop_callback;
@@ -151,7 +160,7 @@ Result<Json> AdminClient::exchange_json(const std::string& operation, const Json
   if (!response) {
     if (Clock::now() >= deadline - 1ms) {
       return make_error(ErrorCode::kDeadlineExceeded, "ecvold at '{}' did not answer within {} s{}", endpoint_,
-                        to_seconds(timeout_), arguments != nullptr ? "; the request may still take effect" : "");
+                        to_seconds(timeout), arguments != nullptr ? "; the request may still take effect" : "");
     }
     return make_exchange_error(endpoint_, response.error());
   }

@@ -25,6 +25,10 @@ class AdminClient {
   // A stop request makes the running and later calls fail.
   void set_stop_token(std::stop_token stop_token) { stop_token_ = std::move(stop_token); }
 
+  const std::string& get_endpoint() const { return endpoint_; }
+  // The copy's calls end at `deadline`, if that precedes their timeout.
+  AdminClient copy_with_deadline(TimePoint deadline) const;
+
   // GET /v1/status.
   Result<Json> get_status_json() const;
   Result<SetStatus> get_status() const;
@@ -48,6 +52,7 @@ class AdminClient {
 
   std::string endpoint_;
   Duration timeout_;
+  TimePoint deadline_ = kNoDeadline;
   std::string credentials_directory_;
   std::stop_token stop_token_;
 };

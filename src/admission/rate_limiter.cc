@@ -45,4 +45,11 @@ Duration RateLimiter::get_delay() const {
   return std::max(operations_.get_delay(), bytes_.get_delay());
 }
 
+Duration RateLimiter::compute_duration(uint64_t byte_count) const {
+  const auto compute_seconds = [](double count, double rate) { return rate == 0 ? 0 : count / rate; };
+  const double seconds = std::max(compute_seconds(1, operations_.tokens_per_second.load()),
+                                  compute_seconds(byte_count, bytes_.tokens_per_second.load()));
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(seconds));
+}
+
 }  // namespace ecvol

@@ -24,6 +24,8 @@ class RateLimiter {
   bool try_take_tokens(uint64_t byte_count);
   // When to try again. It is at most kBurstDuration, so that new limits apply to waiting requests.
   Duration get_delay() const;
+  // The time in which the limits allow one such request.
+  Duration compute_duration(uint64_t byte_count) const;
 
  private:
   // A request passes while the balance is not negative and may leave a debt, so that one of any size can pass.

@@ -29,6 +29,11 @@ uint64_t get_cost(RequestDemand demand) {
   }
 }
 
+uint64_t count_byte_tokens(RequestDemand demand) {
+  if (demand.kind == RequestKind::kZero) return std::min(demand.length, kMaxZeroTokenCount);
+  return demand.kind == RequestKind::kBlockStatus ? 0 : demand.length;
+}
+
 }  // namespace
 
 bool AdmissionPool::can_start(uint64_t volume_cost) const {
@@ -57,8 +62,18 @@ void AdmissionPool::remove_request(uint64_t& volume_cost, uint64_t cost, Duratio
 }
 
 bool VolumeAdmission::try_take_tokens(RequestDemand demand) {
-  if (demand.kind == RequestKind::kZero) return limiter_.try_take_tokens(std::min(demand.length, kMaxZeroTokenCount));
-  return limiter_.try_take_tokens(demand.kind == RequestKind::kBlockStatus ? 0 : demand.length);
+  return limiter_.try_take_tokens(count_byte_tokens(demand));
+}
+
+Task<> VolumeAdmission::wait_for_snapshot_share(RequestDemand demand, std::function<bool()> is_cancelled) {
+  if (!limits_snapshots()) {
+    next_snapshot_time_ = TimePoint::min();
+    co_return;
+  }
+  const TimePoint start_time = std::max(next_snapshot_time_, get_time());
+  next_snapshot_time_ = start_time + 2 * limiter_.compute_duration(count_byte_tokens(demand));
+  while (get_time() < start_time && limits_snapshots() && !is_cancelled())
+    co_await sleep_until(std::min(start_time, get_time() + RateLimiter::kBurstDuration));
 }
 
 void VolumeAdmission::start_request(RequestDemand demand) {

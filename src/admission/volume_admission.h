@@ -3,12 +3,14 @@
 
 #include <coroutine>
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "admission/rate_limiter.h"
 #include "admission/read_scheduler.h"
 #include "admission/volume_statistics.h"
 #include "base/buffer.h"
+#include "base/task.h"
 
 namespace ecvol {
 
@@ -88,6 +90,15 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   // Resumes the waiting requests of `owner` without admitting them.
   void cancel_wait(const void* owner);
 
+  // While the volume itself is in use, its snapshots get at most half of its limits. In arrival order alone, a guest
+  // would get one small request for each large one of a backup.
+  void record_volume_use() {
+    if (has_limits()) volume_use_time_ = get_time();
+  }
+  bool limits_snapshots() const { return has_limits() && get_time() < volume_use_time_ + kVolumeIdleDuration; }
+  // Precedes the admission of a snapshot's request. It ends early once `is_cancelled` returns true.
+  Task<> wait_for_snapshot_share(RequestDemand demand, std::function<bool()> is_cancelled);
+
   // An admitted request counts from here on, so one that is never started needs no release.
   void start_request(RequestDemand demand);
   // May resume waiting requests.
@@ -99,6 +110,8 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   Duration get_queue_duration(TimePoint arrival_time) const;
 
  private:
+  static constexpr Duration kVolumeIdleDuration = 1s;
+
   struct Waiter {
     std::coroutine_handle<> handle;
     RequestDemand demand;
@@ -131,6 +144,8 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   TimePoint wait_start_time_;
   TimePoint delay_end_time_ = TimePoint::min();  // The end of the last request that failed or was slow.
   TimePoint failure_time_ = TimePoint::min();
+  TimePoint volume_use_time_ = TimePoint::min();
+  TimePoint next_snapshot_time_ = TimePoint::min();
   bool has_timer_ = false;  // A waiter needs tokens. Otherwise all need the end of a running request.
   bool is_resuming_ = false;
 };

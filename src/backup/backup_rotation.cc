@@ -3,133 +3,340 @@
 #include <absl/strings/str_join.h>
 #include <absl/time/clock.h>
 
+#include <thread>
+
+#include "admin/backup_job.h"
+#include "backup/backup_plan.h"
+
 namespace ecvol {
 namespace {
 
-constexpr char kTimeFormat[] = "%E4Y%m%d-%H%M%S";
+using Action = BackupStep::Action;
+using Clock = std::chrono::steady_clock;
+
+// The controller sees the end of the send's own connections a little later than the sender.
+constexpr Duration kCloseTimeout = 3s;
+// Freeing has stalled if it makes no progress for this long.
+constexpr Duration kFreeingTimeout = 60s;
+constexpr Duration kPollInterval = 50ms;
+// Applies after the command's own timeout too.
+constexpr Duration kRecordTimeout = 3s;
+// Each takes space in the volume table, and one raises the alert.
+constexpr size_t kMaxRecordedFailureCount = 64;
+// Another job with the same label may choose the same second.
+constexpr int kMaxNameAttemptCount = 5;
+
+std::string get_text(const Json& document, const char* key) {
+  return document.at(key).is_null() ? "" : document.at(key);
+}
+
+// `document` is a response to volume/show, or an element of that to volume/list, which has no snapshots.
+PlannedVolume decode_volume(const Json& document) {
+  PlannedVolume volume{.name = document.at("name"),
+                       .identity = document.at("identity"),
+                       .is_backup = document.at("is_backup"),
+                       .is_receiving = !document.at("send_progress").is_null(),
+                       .owner = parse_backup_owner(get_text(document, "backup_owner"))};
+  for (const Json& snapshot : document.value("snapshots", Json::array())) {
+    using State = PlannedSnapshot::State;
+    const State other_state = snapshot.at("state") == "bookmark" ? State::kBookmark : State::kExpired;
+    volume.snapshots.push_back({.id = snapshot.at("id"),
+                                .origin = get_text(snapshot, "origin"),
+                                .name = snapshot.at("name"),
+                                .creator = snapshot.at("creator"),
+                                .state = snapshot.at("state") == "ready" ? State::kReady : other_state,
+                                .created_unix_seconds = snapshot.at("created_unix_seconds"),
+                                .log_bytes = snapshot.at("log_bytes")});
+  }
+  return volume;
+}
+
+struct VolumeRun {
+  PlannedVolume volume;  // As it was when the run began.
+  BackupProgress progress{};
+  Status creation_status{};
+  bool is_finished = false;
+};
+
+using VolumeRuns = std::vector<VolumeRun*>;
+
+std::string format_volume_ids(const VolumeRuns& runs) {
+  std::vector<uint32_t> ids;
+  for (const VolumeRun* run : runs) ids.push_back(get_volume_id(run->volume.identity));
+  return absl::StrJoin(ids, ",");
+}
+
+// The extents of deleted snapshots are zeroed before they are free.
+Status wait_for_freeing(const AdminClient& admin) {
+  uint64_t least_size = UINT64_MAX;
+  for (TimePoint deadline = kNoDeadline; Clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<SetStatus> status = admin.get_status();
+    if (!status.ok() || status->freeing_bytes == 0) return status.status();
+    if (status->freeing_bytes < least_size) deadline = Clock::now() + kFreeingTimeout;
+    least_size = std::min(least_size, status->freeing_bytes);
+  }
+  return {};
+}
 
 class BackupRotation {
  public:
-  BackupRotation(const SendEndpoint& source, const SendEndpoint& target, const BackupOptions& options,
-                 const BackupHandler& handler)
-      : source_(source), target_(target), options_(options), handler_(handler) {}
+  BackupRotation(SetConnection& source, SetConnection& target, const BackupOptions& options,
+                 const BackupHandlers& handlers)
+      : source_(source), target_(target), options_(options), handlers_(handlers) {}
 
-  Status run() const {
-    Result<std::vector<std::string>> volumes = list_volumes();
-    ECVOL_RETURN_IF_ERROR(volumes.status());
-    // A volume whose earlier snapshot cannot be sent gets no further one, which would only fill the set.
-    std::erase_if(*volumes, [this](const std::string& volume) { return !send_unsent_snapshots(volume); });
-    if (volumes->empty()) return {};
-    // The wait makes the name differ from that of a run that has ended within this second.
-    const absl::Time time = absl::FromUnixSeconds(absl::ToUnixSeconds(absl::Now()) + 1);
-    absl::SleepFor(time - absl::Now());
-    const std::string name = options_.label + "-" + absl::FormatTime(kTimeFormat, time, absl::UTCTimeZone());
-    ECVOL_RETURN_IF_ERROR(create_group(name, *volumes));
-    for (const std::string& volume : *volumes) send_unsent_snapshots(volume);
-    return {};
+  Status run() {
+    ECVOL_RETURN_IF_ERROR(source_.connect());
+    const Status status = back_up_volumes();
+    record_results();
+    return status;
   }
 
  private:
-  // Removes the volumes that refuse the snapshot, so that the others get their backups.
-  Status create_group(const std::string& name, std::vector<std::string>& volumes) const {
-    const auto is_refused = [&](const std::string& volume) {
-      const Status status =
-          source_.admin.send_request("snapshot/check", {{"name", name}, {"volumes", volume}}).status();
-      if (!status.ok()) handler_(volume, status);
-      return !status.ok();
-    };
-    while (!volumes.empty()) {
-      const Status status =
-          source_.admin.send_request("snapshot/create", {{"name", name}, {"volumes", absl::StrJoin(volumes, ",")}})
-              .status();
-      if (status.ok() || std::erase_if(volumes, is_refused) == 0) return status;
+  const AdminClient& get_source_admin() const { return source_.get_endpoint().admin; }
+  const AdminClient& get_target_admin() const { return target_.get_endpoint().admin; }
+  std::string get_target_name(const VolumeRun& run) const { return options_.target_prefix + run.volume.name; }
+
+  Status back_up_volumes() {
+    ECVOL_RETURN_IF_ERROR(run_with_failover(source_, source_, [this] { return select_volumes(); }));
+    ECVOL_RETURN_IF_ERROR(target_.connect());
+    if (source_.get_status().is_catalog_damaged)
+      return absl::DataLossError("the set's catalog is damaged, so it may hide volumes and takes no snapshot");
+    const std::string& target_uuid = target_.get_status().set_uuid;
+    if (options_.volumes.empty()) skip_returning_volumes(compute_job_id(target_uuid));
+    job_ = {.label = options_.label,
+            .keep_count = options_.keep_count,
+            .creator = compute_job_id(target_uuid + "/" + options_.target_prefix),
+            .source_set_id = compute_job_id(source_.get_status().set_uuid)};
+    VolumeRuns runs;
+    for (VolumeRun& run : runs_) {
+      if (run_steps(run)) runs.push_back(&run);
+    }
+    if (runs.empty()) return {};
+    const Result<std::string> name = create_snapshots(runs);
+    ECVOL_RETURN_IF_ERROR(name.status());
+    for (VolumeRun* run : runs) {
+      run->progress = {.new_name = *name, .open_backup_ids = run->progress.open_backup_ids};
+      run->is_finished = run_steps(*run);
     }
     return {};
   }
 
-  Result<std::vector<std::string>> list_volumes() const {
-    if (!options_.volumes.empty()) return options_.volumes;
-    const Result<Json> volumes = source_.admin.send_request("volume/list");
-    ECVOL_RETURN_IF_ERROR(volumes.status());
-    std::vector<std::string> names;
-    for (const Json& volume : *volumes) {
-      if (!volume.at("is_template")) names.push_back(volume.at("name"));
-    }
-    return names;
-  }
-
-  // The snapshots and bookmarks that this label has created, oldest first.
-  Result<std::vector<Json>> list_own_snapshots(const AdminClient& admin, const std::string& volume) const {
-    const Result<Json> snapshots = admin.send_request("snapshot/list", {{"volume", volume}});
-    ECVOL_RETURN_IF_ERROR(snapshots.status());
-    std::vector<Json> selected;
-    std::ranges::copy_if(*snapshots, std::back_inserter(selected), [this](const Json& snapshot) {
-      const std::string name = snapshot.at("name");
-      absl::Time time;
-      return name.starts_with(options_.label + "-") &&
-             absl::ParseTime(kTimeFormat, name.substr(options_.label.size() + 1), &time, nullptr);
-    });
-    return selected;
-  }
-
-  static Status delete_snapshot(const AdminClient& admin, const Json& snapshot, bool keeps_bookmark = false) {
-    const Json arguments = {
-        {"volumes", snapshot.at("volume")}, {"name", snapshot.at("name")}, {"keep_bookmark", keeps_bookmark}};
-    return admin.send_request("snapshot/delete", arguments).status();
-  }
-
-  // Runs only after the snapshot `sent` has become a verified backup. Its bookmark comes last, so that the next run
-  // repeats these steps after an interruption.
-  Status delete_old_snapshots(const std::vector<Json>& earlier, const Json& sent,
-                              const std::string& target_volume) const {
-    Result<std::vector<Json>> backups = list_own_snapshots(target_.admin, target_volume);
-    ECVOL_RETURN_IF_ERROR(backups.status());
-    std::erase_if(*backups, [](const Json& backup) { return backup.at("origin").is_null(); });
-    size_t kept_count = 0;
-    for (auto backup = backups->rbegin(); backup != backups->rend(); ++backup) {
-      if (backup->at("state") != "ready" || ++kept_count > options_.keep_count)
-        ECVOL_RETURN_IF_ERROR(delete_snapshot(target_.admin, *backup));
-    }
-    for (const Json& snapshot : earlier) ECVOL_RETURN_IF_ERROR(delete_snapshot(source_.admin, snapshot));
-    return delete_snapshot(source_.admin, sent, /*keeps_bookmark=*/true);
-  }
-
-  // Returns whether all of them are backups now.
-  bool send_unsent_snapshots(const std::string& volume) const {
-    const Result<std::vector<Json>> snapshots = list_own_snapshots(source_.admin, volume);
-    if (!snapshots.ok()) {
-      handler_(volume, snapshots.status());
-      return false;
-    }
-    std::vector<Json> earlier;
-    for (const Json& snapshot : *snapshots) {
-      if (snapshot.at("state") == "ready") {
-        SendOptions send = options_.send;
-        send.source_volume = volume;
-        send.snapshot_name = snapshot.at("name");
-        send.target_volume = options_.target_prefix + volume;
-        const Result<SendReport> report = send_snapshot(source_, target_, send);
-        handler_(volume + "/" + send.snapshot_name, report);
-        if (!report.ok()) return false;
-        const Status status = delete_old_snapshots(std::exchange(earlier, {}), snapshot, send.target_volume);
-        if (!status.ok()) handler_(volume, status);
+  Status select_volumes() {
+    const Result<Json> documents = get_source_admin().send_request("volume/list");
+    ECVOL_RETURN_IF_ERROR(documents.status());
+    std::set<std::string> missing_names(options_.volumes.begin(), options_.volumes.end());
+    for (const Json& document : *documents) {
+      PlannedVolume volume = decode_volume(document);
+      if (options_.volumes.empty() && volume.is_backup && document.at("snapshot_count") == 0) {
+        handlers_.handle_note(volume.name, "skipped, because it has not yet received its first backup");
+      } else if (options_.volumes.empty()
+                     ? !document.at("is_template")
+                     : missing_names.erase(volume.name) + missing_names.erase(volume.identity) != 0) {
+        runs_.push_back({std::move(volume)});
       }
-      earlier.push_back(snapshot);
     }
-    return true;
+    for (const std::string& name : missing_names)
+      handlers_.handle_result(name, make_error(ErrorCode::kNotFound, "volume '{:.200}' does not exist", name));
+    has_missing_volume_ = !missing_names.empty();
+    return {};
   }
 
-  const SendEndpoint& source_;
-  const SendEndpoint& target_;
+  // Sets that back each other up would otherwise exchange copies of copies without end.
+  void skip_returning_volumes(uint32_t target_set_id) {
+    std::erase_if(runs_, [&](const VolumeRun& run) {
+      const PlannedVolume& volume = run.volume;
+      if (!volume.is_backup || !volume.owner || std::ranges::count(volume.owner->set_ids, target_set_id) == 0)
+        return false;
+      handlers_.handle_note(volume.name, "skipped, because it holds backups that came from the target's set");
+      return true;
+    });
+  }
+
+  // Returns the name of the snapshots. Volumes that have got none have a `creation_status`.
+  Result<std::string> create_snapshots(const VolumeRuns& runs) {
+    for (int attempt = 1;; ++attempt) {
+      // The wait makes the name differ from that of a run that has ended within this second.
+      const absl::Time time = absl::FromUnixSeconds(absl::ToUnixSeconds(absl::Now()) + 1);
+      absl::SleepFor(time - absl::Now());
+      const std::string name = format_backup_name({options_.label, time});
+      Status status = request_snapshots(name, runs);
+      if (absl::IsAlreadyExists(status) && attempt < kMaxNameAttemptCount) continue;
+      if (status.ok()) return name;
+      if (is_interruption(status)) return status;
+      // The others get their backups although some volumes refuse the snapshot.
+      VolumeRuns remaining_runs;
+      for (VolumeRun* run : runs) {
+        run->creation_status = prepare_snapshot(name, *run);
+        if (run->creation_status.ok()) remaining_runs.push_back(run);
+      }
+      create_groups(name, remaining_runs);
+      return name;
+    }
+  }
+
+  Status request_snapshots(const std::string& name, const VolumeRuns& runs) {
+    const Json arguments = {{"name", name}, {"volume_ids", format_volume_ids(runs)}, {"creator", job_.creator}};
+    return run_with_failover(source_, source_, [&] {
+      return get_source_admin().send_request("backup/create-snapshots", arguments).status();
+    });
+  }
+
+  // Gives up the volume's bookmark if the snapshot needs its space or its entry.
+  Status prepare_snapshot(const std::string& name, VolumeRun& run) {
+    const auto check_creation = [&] {
+      return get_source_admin()
+          .send_request("snapshot/check", {{"name", name}, {"volumes", run.volume.identity}})
+          .status();
+    };
+    Status status = run_with_failover(source_, source_, check_creation);
+    if (!absl::IsResourceExhausted(status)) return status;
+    run.progress = {.is_source_full = true};
+    return run_with_failover(source_, target_, [&]() -> Status {
+      ECVOL_RETURN_IF_ERROR(run_remaining_steps(run));
+      ECVOL_RETURN_IF_ERROR(wait_for_freeing(get_source_admin()));
+      return check_creation();
+    });
+  }
+
+  void create_groups(const std::string& name, const VolumeRuns& runs) {
+    if (runs.empty()) return;
+    const Status status = request_snapshots(name, runs);
+    if (status.ok() || is_interruption(status) || runs.size() == 1) {
+      for (VolumeRun* run : runs) run->creation_status = status;
+      return;
+    }
+    handlers_.handle_note(
+        name, fmt::format("{} volumes get their snapshots at different times: {}", runs.size(), get_message(status)));
+    const auto middle = runs.begin() + std::ssize(runs) / 2;
+    create_groups(name, {runs.begin(), middle});
+    create_groups(name, {middle, runs.end()});
+  }
+
+  // Reports an error, and returns whether there was none.
+  bool run_steps(VolumeRun& run) {
+    const Status status = run_with_failover(source_, target_, [&] { return run_remaining_steps(run); });
+    if (status.ok()) return true;
+    const bool is_send = !run.progress.new_name.empty() && run.progress.sent_id.empty() && run.creation_status.ok();
+    handlers_.handle_result(run.volume.name + (is_send ? "/" + run.progress.new_name : ""), status);
+    return false;
+  }
+
+  // Each step is chosen from the stored state, so that a repetition needs no knowledge of what has taken effect.
+  Status run_remaining_steps(VolumeRun& run) {
+    while (true) {
+      const Result<Json> source = get_source_admin().send_request("volume/show", {{"name", run.volume.identity}});
+      ECVOL_RETURN_IF_ERROR(source.status());
+      const Result<Json> target_document =
+          get_target_admin().send_request("volume/show", {{"name", get_target_name(run)}});
+      if (!target_document.ok() && !absl::IsNotFound(target_document.status())) return target_document.status();
+      const auto target = target_document.ok() ? std::optional(decode_volume(*target_document)) : std::nullopt;
+      const Result<BackupStep> step = choose_backup_step(job_, decode_volume(*source), target, run.progress);
+      if (absl::IsNotFound(step.status()) && run.progress.sent_id.empty()) ECVOL_RETURN_IF_ERROR(run.creation_status);
+      ECVOL_RETURN_IF_ERROR(step.status());
+      if (step->action == Action::kCreateSnapshot || step->action == Action::kFinish) return {};
+      ECVOL_RETURN_IF_ERROR(run_step(run, *step, target.value_or(PlannedVolume())));
+    }
+  }
+
+  Status run_step(VolumeRun& run, const BackupStep& step, const PlannedVolume& target) {
+    switch (step.action) {
+      case Action::kSend:
+        return send_backup(run, step);
+      case Action::kStoreOwner:
+        return store_owner(target, step.owner);
+      case Action::kDeleteBackup:
+        return delete_backup(run, step.snapshot, target);
+      default:
+        const Json arguments = {{"volumes", run.volume.identity},
+                                {"name", step.snapshot.name},
+                                {"keep_bookmark", step.action == Action::kKeepBookmark}};
+        return get_source_admin().send_request("snapshot/delete", arguments).status();
+    }
+  }
+
+  Status store_owner(const PlannedVolume& target, const BackupOwner& owner) const {
+    const Json arguments = {{"volume", target.identity},
+                            {"owner", format_backup_owner(owner)},
+                            {"old_owner", target.owner ? format_backup_owner(*target.owner) : ""}};
+    return get_target_admin().send_request("backup/record-owner", arguments).status();
+  }
+
+  Status delete_backup(VolumeRun& run, const PlannedSnapshot& backup, const PlannedVolume& target) const {
+    const Json arguments = {{"volume", target.identity}, {"name", backup.name}};
+    for (const TimePoint deadline = Clock::now() + kCloseTimeout;; std::this_thread::sleep_for(kPollInterval)) {
+      Status status = get_target_admin().send_request("backup/delete", arguments).status();
+      if (status.ok() && backup.state == PlannedSnapshot::State::kExpired)
+        handlers_.handle_note(run.volume.name, fmt::format("its backup {} had expired", backup.name));
+      if (status.ok()) run.progress.missing_bytes.reset();
+      if (!absl::IsFailedPrecondition(status)) return status;
+      if (Clock::now() < deadline) continue;
+      run.progress.open_backup_ids.insert(backup.id);
+      handlers_.handle_note(run.volume.name, "an old backup stays until a later run: " + get_message(status));
+      return {};
+    }
+  }
+
+  Status send_backup(VolumeRun& run, const BackupStep& step) const {
+    BackupProgress& progress = run.progress;
+    if (progress.is_target_full) ECVOL_RETURN_IF_ERROR(wait_for_freeing(get_target_admin()));
+    SendOptions send = options_.send;
+    send.source_volume = run.volume.identity;
+    send.snapshot_name = step.snapshot.name;
+    send.target_volume = get_target_name(run);
+    send.target_snapshot_name = progress.new_name.empty() ? step.snapshot.name : progress.new_name;
+    send.creator = step.owner.creator;
+    const Result<SendReport> report = send_snapshot(source_.get_endpoint(), target_.get_endpoint(), send);
+    if (report.ok()) {
+      progress.sent_id = step.snapshot.id;
+      if (!step.snapshot.origin.empty())
+        handlers_.handle_note(run.volume.name, "it got no snapshot, so the backup is a copy of " + step.snapshot.name);
+      handlers_.handle_result(run.volume.name + "/" + send.target_snapshot_name, report);
+      return {};
+    }
+    if (absl::IsResourceExhausted(report.status()) && !std::exchange(progress.is_target_full, true)) return {};
+    if (!progress.new_name.empty() || is_interruption(report.status())) return report.status();
+    progress.has_failed_send = true;
+    handlers_.handle_note(run.volume.name + "/" + step.snapshot.name,
+                          "a new snapshot replaces it, because its send has failed: " + get_message(report.status()));
+    return {};
+  }
+
+  void record_results() {
+    VolumeRuns finished_runs;
+    VolumeRuns failed_runs;
+    for (VolumeRun& run : runs_) (run.is_finished ? finished_runs : failed_runs).push_back(&run);
+    // A volume that does not exist cannot hold the record.
+    if (has_missing_volume_ && failed_runs.empty()) std::swap(finished_runs, failed_runs);
+    failed_runs.resize(std::min(failed_runs.size(), kMaxRecordedFailureCount));
+    for (const bool has_failed : {true, false}) {
+      const VolumeRuns& runs = has_failed ? failed_runs : finished_runs;
+      if (runs.empty()) continue;
+      const Json arguments = {
+          {"label", options_.label}, {"volume_ids", format_volume_ids(runs)}, {"has_failed", has_failed}};
+      const auto record_result = [&] {
+        const AdminClient admin = get_source_admin().copy_with_deadline(Clock::now() + kRecordTimeout);
+        return admin.send_request("backup/record-result", arguments).status();
+      };
+      Status status = record_result();
+      if (is_interruption(status)) status = run_with_failover(source_, source_, record_result);
+      if (!status.ok()) handlers_.handle_note(options_.label, "the result is not recorded: " + get_message(status));
+    }
+  }
+
+  SetConnection& source_;
+  SetConnection& target_;
   const BackupOptions& options_;
-  const BackupHandler& handler_;
+  const BackupHandlers& handlers_;
+  BackupJob job_;
+  std::vector<VolumeRun> runs_;
+  bool has_missing_volume_ = false;
 };
 
 }  // namespace
 
-Status run_backup(const SendEndpoint& source, const SendEndpoint& target, const BackupOptions& options,
-                  const BackupHandler& handler) {
-  return BackupRotation(source, target, options, handler).run();
+Status run_backup(SetConnection& source, SetConnection& target, const BackupOptions& options,
+                  const BackupHandlers& handlers) {
+  return BackupRotation(source, target, options, handlers).run();
 }
 
 }  // namespace ecvol

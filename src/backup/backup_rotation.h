@@ -1,7 +1,7 @@
-// A recurring backup: takes a snapshot of volumes, sends it, keeps a bookmark, and deletes the oldest backups.
+// A recurring backup: takes a snapshot of volumes, and carries out the steps of backup_plan.h for each.
 #pragma once
 
-#include "backup/snapshot_sender.h"
+#include "backup/failover.h"
 
 namespace ecvol {
 
@@ -9,18 +9,23 @@ namespace ecvol {
 inline constexpr uint32_t kMaxBackupCount = 25;
 
 struct BackupOptions {
-  std::vector<std::string> volumes;  // Empty for all but the templates.
+  std::vector<std::string> volumes;  // Empty for all but the templates and the backups that came from the target.
   std::string label = "backup";      // The snapshots are named LABEL-YYYYMMDD-HHMMSS, in UTC.
   std::string target_prefix;         // Precedes the name of each volume in the target set.
   uint32_t keep_count = 7;
   SendOptions send;  // Without the names.
 };
 
-// Called with VOLUME/SNAPSHOT for each send, and with VOLUME for any other error.
-using BackupHandler = std::function<void(const std::string& name, const Result<SendReport>& result)>;
+struct BackupHandlers {
+  // Called with VOLUME/SNAPSHOT for each send, and with VOLUME for any other error. An error means that the volume has
+  // no new backup, or that an old one could not be deleted.
+  std::function<void(const std::string& name, const Result<SendReport>& result)> handle_result;
+  std::function<void(const std::string& name, const std::string& text)> handle_note;
+};
 
-// An error of one volume goes only to `handler`, and stops no other volume. May throw Json::exception.
-Status run_backup(const SendEndpoint& source, const SendEndpoint& target, const BackupOptions& options,
-                  const BackupHandler& handler);
+// An error of one volume goes only to `handlers`, and stops no other volume. The source's set records the failures for
+// its metrics. May throw Json::exception.
+Status run_backup(SetConnection& source, SetConnection& target, const BackupOptions& options,
+                  const BackupHandlers& handlers);
 
 }  // namespace ecvol

@@ -14,6 +14,8 @@ namespace {
 struct TransferOptions {
   std::string target_socket;  // Empty for the source's set.
   std::string target_set;     // Of the fleet. It replaces `target_socket`.
+  std::vector<std::string> source_standbys;
+  std::vector<std::string> target_standbys;
   std::optional<HostPort> source_address;
   std::optional<HostPort> target_address;
   bool ignores_down_sets = false;
@@ -21,13 +23,25 @@ struct TransferOptions {
 };
 
 void add_transfer_options(CLI::App& command, TransferOptions& options) {
+  // An empty value, as from an unset variable, must not select the source's set.
+  const auto check_not_empty = [](const std::string& value) { return value.empty() ? "the value is empty" : ""; };
   CLI::Option* const socket = command
                                   .add_option("--to", options.target_socket,
                                               "The target's admin socket or https://HOST:PORT (default: this set)")
-                                  ->type_name("SOCKET");
+                                  ->type_name("SOCKET")
+                                  ->check(check_not_empty);
   command.add_option("--to-set", options.target_set, "The target's set in the fleet")
       ->type_name("NAME")
+      ->check(check_not_empty)
       ->excludes(socket);
+  command.add_option("--standby", options.source_standbys, "Another controller of the source's set, for a failover")
+      ->type_name("SOCKET")
+      ->allow_extra_args(false)
+      ->check(check_not_empty);
+  command.add_option("--to-standby", options.target_standbys, "The same for the target's set")
+      ->type_name("SOCKET")
+      ->allow_extra_args(false)
+      ->check(check_not_empty);
   const auto add_address_option = [&](const char* name, std::optional<HostPort>& address, const char* side) {
     add_parsed_option(
         command, name, parse_endpoint, [&address](HostPort value) { address = std::move(value); },
@@ -50,30 +64,53 @@ Status check_nbd_address(const std::string& socket, const std::optional<HostPort
                     socket, option);
 }
 
+// The controllers of the fleet's set `set_name`, or else the one at `socket`, and then the `standbys`.
+Result<std::vector<AdminClient>> list_controllers(const CommandContext& context, const std::string& set_name,
+                                                  const std::string& socket, const std::vector<std::string>& standbys) {
+  std::vector<AdminClient> controllers;
+  if (set_name.empty()) {
+    controllers.emplace_back(socket, kDefaultAdminTimeout, context.credentials_directory);
+  } else {
+    const Result<FleetClient> client = FleetClient::create(context, kFleetChangeTimeout);
+    ECVOL_RETURN_IF_ERROR(client.status());
+    const Result<const FleetSet*> set = client->get_fleet().find_set(set_name);
+    ECVOL_RETURN_IF_ERROR(set.status());
+    for (const FleetController& controller : (*set)->controllers)
+      controllers.push_back(client->make_client(controller, kDefaultAdminTimeout));
+  }
+  for (const std::string& standby : standbys)
+    controllers.emplace_back(standby, kDefaultAdminTimeout, context.credentials_directory);
+  return controllers;
+}
+
 // --timeout limits the whole command, and not each request.
-Result<std::pair<SendEndpoint, SendEndpoint>> prepare_transfer(CommandContext& context, TransferOptions& options) {
-  if (context.timeout)
-    options.backup.send.deadline = std::chrono::steady_clock::now() + *std::exchange(context.timeout, std::nullopt);
-  CommandContext target_context = context;
-  target_context.socket_path = options.target_socket;
-  target_context.set_name = options.target_set;
-  if (!options.target_set.empty()) ECVOL_RETURN_IF_ERROR(select_set_controller(target_context));
+Status run_transfer(CommandContext& context, TransferOptions& options,
+                    const std::function<Status(SetConnection& source, SetConnection& target)>& transfer) {
+  SendOptions& send = options.backup.send;
+  if (context.timeout) send.deadline = std::chrono::steady_clock::now() + *std::exchange(context.timeout, std::nullopt);
+  const auto source_controllers =
+      list_controllers(context, context.set_name, context.socket_path, options.source_standbys);
+  ECVOL_RETURN_IF_ERROR(source_controllers.status());
+  const bool is_one_set = options.target_set.empty() && options.target_socket.empty();
+  const auto target_controllers =
+      is_one_set ? source_controllers
+                 : list_controllers(context, options.target_set, options.target_socket, options.target_standbys);
+  ECVOL_RETURN_IF_ERROR(target_controllers.status());
+  if (is_one_set && !options.target_address) options.target_address = options.source_address;
   ECVOL_RETURN_IF_ERROR(check_nbd_address(context.socket_path, options.source_address, "--address"));
-  ECVOL_RETURN_IF_ERROR(check_nbd_address(target_context.socket_path, options.target_address, "--to-address"));
-  const SendEndpoint source{context.make_client(), options.source_address};
-  const SendEndpoint target =
-      target_context.socket_path.empty()
-          ? SendEndpoint{source.admin, options.target_address ? options.target_address : options.source_address}
-          : SendEndpoint{target_context.make_client(), options.target_address};
+  ECVOL_RETURN_IF_ERROR(
+      check_nbd_address(target_controllers->front().get_endpoint(), options.target_address, "--to-address"));
+  SetConnection source(*source_controllers, options.source_address, send.deadline);
+  SetConnection target(*target_controllers, options.target_address, send.deadline);
   // While the source's set is down, an agent would open a copy with the same name instead.
-  options.backup.send.check_new_name = [&context, &options, admin = target.admin](const std::string& name) {
-    Status status = check_fleet_name(context, admin, name, options.ignores_down_sets);
+  send.check_new_name = [&](const std::string& name) {
+    Status status = check_fleet_name(context, target.get_endpoint().admin, name, options.ignores_down_sets);
     if (!absl::IsAlreadyExists(status)) return status;
     return make_error(status.code(),
                       "{}; give the copy another name, with --volume for a send or --prefix for a backup",
                       get_message(status));
   };
-  return std::pair(source, target);
+  return transfer(source, target);
 }
 
 std::string format_send_report(const std::string& name, const SendReport& report) {
@@ -85,34 +122,41 @@ std::string format_send_report(const std::string& name, const SendReport& report
 }
 
 Status run_send_command(CommandContext& context, TransferOptions& options, const Json& arguments) {
-  const auto endpoints = prepare_transfer(context, options);
-  ECVOL_RETURN_IF_ERROR(endpoints.status());
-  const auto& [source, target] = *endpoints;
   SendOptions& send = options.backup.send;
   send.source_volume = arguments.at("volumes");
   send.snapshot_name = arguments.at("name");
   send.target_volume = arguments.value("target", send.source_volume);
-  const Result<SendReport> report = send_snapshot(source, target, send);
-  ECVOL_RETURN_IF_ERROR(report.status());
-  context.print_result(*report, format_send_report(send.source_volume + "/" + send.snapshot_name, *report));
-  return {};
+  return run_transfer(context, options, [&](SetConnection& source, SetConnection& target) -> Status {
+    const auto send_once = [&]() -> Status {
+      const Result<SendReport> report = send_snapshot(source.get_endpoint(), target.get_endpoint(), send);
+      ECVOL_RETURN_IF_ERROR(report.status());
+      context.print_result(*report, format_send_report(send.source_volume + "/" + send.snapshot_name, *report));
+      return {};
+    };
+    ECVOL_RETURN_IF_ERROR(source.connect());
+    ECVOL_RETURN_IF_ERROR(target.connect());
+    const bool has_alternative = source.has_alternative() || target.has_alternative();
+    return has_alternative ? run_with_failover(source, target, send_once) : send_once();
+  });
 }
 
 Status run_backup_command(CommandContext& context, TransferOptions& options) {
-  const auto endpoints = prepare_transfer(context, options);
-  ECVOL_RETURN_IF_ERROR(endpoints.status());
-  const auto& [source, target] = *endpoints;
   Json documents = Json::array();
+  const auto print_note = [](const std::string& name, const std::string& text) {
+    fmt::print(stderr, "ecvol: {}\n", escape_control_characters(name + ": " + text));
+  };
   const auto handle_result = [&](const std::string& name, const Result<SendReport>& report) {
     documents.emplace_back(report.ok() ? Json(*report) : encode_error(report.status()))["name"] = name;
     if (!report.ok()) {
-      fmt::print(stderr, "ecvol: {}\n", escape_control_characters(name + ": " + get_message(report.status())));
+      print_note(name, get_message(report.status()));
       context.exit_code = kExitError;
     } else if (!context.is_json) {
       context.print_result({}, format_send_report(name, *report));
     }
   };
-  ECVOL_RETURN_IF_ERROR(run_backup(source, target, options.backup, handle_result));
+  ECVOL_RETURN_IF_ERROR(run_transfer(context, options, [&](SetConnection& source, SetConnection& target) {
+    return run_backup(source, target, options.backup, {handle_result, print_note});
+  }));
   context.print_result(documents, "");
   return {};
 }
@@ -139,8 +183,9 @@ void add_backup_commands(CLI::App& group, CommandContext& context) {
                                         "ecvol snapshot backup --all --to /run/ecvol/vault.sock --keep 14"},
                                        [&context, options] { return run_backup_command(context, *options); });
   CLI::Option* const volumes = backup.add_option("VOLUME", options->backup.volumes, "They form one group");
-  CLI::Option* const all =
-      backup.add_flag("--all")->description("Every volume that is not a template")->excludes(volumes);
+  CLI::Option* const all = backup.add_flag("--all")
+                               ->description("Every volume but templates and the backups that came from the target")
+                               ->excludes(volumes);
   backup.parse_complete_callback([=] {
     if (volumes->empty() && all->empty()) throw CLI::RequiredError("VOLUME or --all");
     if (options->target_socket.empty() && options->target_set.empty()) throw CLI::RequiredError("--to or --to-set");
@@ -151,7 +196,7 @@ void add_backup_commands(CLI::App& group, CommandContext& context) {
       ->check(CLI::Range(uint32_t{1}, kMaxBackupCount))
       ->capture_default_str();
   backup.add_option("--prefix", options->backup.target_prefix, "Precedes each volume's name in the target's set");
-  backup.add_option("--label", options->backup.label, "Begins the snapshots' names; each target needs its own")
+  backup.add_option("--label", options->backup.label, "Begins the snapshots' names; each has its own --keep")
       ->capture_default_str();
 }
 

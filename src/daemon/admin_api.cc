@@ -53,6 +53,7 @@ AdminApi::AdminApi(AdminDependencies dependencies)
   add_client_operations();
   add_attachment_operations();
   add_snapshot_operations();
+  add_backup_operations();
   add_disk_operations();
   add_background_operations();
   add_process_operations();

@@ -56,6 +56,7 @@ class AdminApi {
   void add_attachment_operations();
   void add_snapshot_operations();
   void add_send_operations();
+  void add_backup_operations();
   void add_disk_operations();
   void add_background_operations();
   void add_process_operations();

@@ -64,6 +64,7 @@ Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
     if (attachment.is_active_writer()) hosts.insert(attachment.format_host());
   }
   const auto progress = volume.attributes.find(kSendProgressAttribute);
+  const auto owner = volume.attributes.find(kBackupOwnerAttribute);
   Json document = volume;
   document.update({{"identity", volume.identity},
                    {"attachments", attachments},
@@ -71,6 +72,7 @@ Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
                    {"is_protected", volume.attributes.contains(kProtectedAttribute)},
                    {"is_template", volume.attributes.contains(kTemplateAttribute)},
                    {"template", volume.template_name.empty() ? Json() : Json(volume.template_name)},
+                   {"backup_owner", owner == volume.attributes.end() ? Json() : Json(owner->second)},
                    {"clone_count", volume.clone_count},
                    {"snapshot_count", volume.snapshots.size()},
                    {"rollback", volume.rollback_name.empty() ? Json() : Json(volume.rollback_name)},

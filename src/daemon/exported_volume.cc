@@ -50,6 +50,21 @@ uint64_t ExportedVolume::get_snapshot_bytes() const {
   return info_.snapshot_bytes;
 }
 
+BackupTimes ExportedVolume::get_backup_times() const {
+  const std::lock_guard lock(mutex_);
+  return list_backup_times(info_);
+}
+
+bool ExportedVolume::is_snapshot_open(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(grants_, [&](const auto& grant) { return grant->snapshot_names.contains(name); });
+}
+
+void ExportedVolume::record_bitmap_use(AccessGrant& grant, const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  grant.snapshot_names.insert(name);
+}
+
 size_t ExportedVolume::count_connections() const {
   const std::lock_guard lock(mutex_);
   return grants_.size();
@@ -119,6 +134,7 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
   if (!export_name.attachment_id.empty()) properties->supports_multiple_connections = properties->is_read_only;
   auto grant = grants_.emplace_back(std::make_shared<AccessGrant>());
   grant->client = client;
+  if (!export_name.snapshot_name.empty()) grant->snapshot_names.insert(export_name.snapshot_name);
   grant->client_name = std::move(client_name);
   grant->properties = *properties;
   return grant;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "admin/backup_job.h"
 #include "attachment/volume_access.h"
 #include "base/task_group.h"
 #include "daemon/access_policy.h"
@@ -25,9 +26,10 @@ struct AccessGrant {
   // Changed under the volume's mutex. It exists from the end of the handshake until remove_grant().
   std::unique_ptr<AccessHandle> access;
   // Guarded by the volume's mutex.
-  std::string held_name;       // The volume's name, if the export name has no identity (V6).
-  bool is_name_lost = false;   // It held the name, and ended without the client's knowledge.
-  bool may_reconnect = false;  // It held the name, and ended without NBD_CMD_DISC.
+  std::set<std::string> snapshot_names;  // The open snapshot, and those whose bitmaps the client has read.
+  std::string held_name;                 // The volume's name, if the export name has no identity (V6).
+  bool is_name_lost = false;             // It held the name, and ended without the client's knowledge.
+  bool may_reconnect = false;            // It held the name, and ended without NBD_CMD_DISC.
 };
 
 struct VolumeConnection {
@@ -58,10 +60,13 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   std::string get_name() const;
   uint64_t get_size() const;
   uint64_t get_snapshot_bytes() const;
+  BackupTimes get_backup_times() const;
   const VolumeStatistics& get_statistics() const { return *statistics_; }
   VolumeAccess& get_access() const { return *access_; }
   size_t count_connections() const;
   std::vector<VolumeConnection> list_connections() const;
+  bool is_snapshot_open(const std::string& name) const;
+  void record_bitmap_use(AccessGrant& grant, const std::string& name);
 
   // Call it on the control executor, without a suspension since `info` was read, so that no older state follows.
   void set_info(VolumeInfo info);

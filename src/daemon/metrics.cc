@@ -232,6 +232,17 @@ void add_volume_metrics(MetricSnapshot& metrics, const std::vector<std::shared_p
   for (const auto& [name, volume] : volumes) metrics.add_sample(volume->get_size(), {{"volume", name}});
   metrics.add_family("volume_snapshot_bytes", "Space that the volume's snapshots take.");
   for (const auto& [name, volume] : volumes) metrics.add_sample(volume->get_snapshot_bytes(), {{"volume", name}});
+  std::map<std::string, BackupTimes> backup_times;
+  for (const auto& [name, volume] : volumes) backup_times[name] = volume->get_backup_times();
+  const auto add_per_label = [&](const std::string& name, std::string help, auto BackupTimes::* member) {
+    metrics.add_family(name, std::move(help));
+    for (const auto& [volume_name, times] : backup_times) {
+      for (const auto& [label, time] : times.*member)
+        metrics.add_sample(time, {{"volume", volume_name}, {"label", label}});
+    }
+  };
+  add_per_label("backup_timestamp_seconds", "When the last backup's snapshot was taken.", &BackupTimes::snapshots);
+  add_per_label("backup_failure_timestamp_seconds", "When the last backup failed, if it did.", &BackupTimes::failures);
   metrics.add_family("volume_connections", "Client connections.");
   for (const auto& [name, volume] : volumes) metrics.add_sample(volume->count_connections(), {{"volume", name}});
   metrics.add_family("volume_attachments", "Stored attachments.");

@@ -10,6 +10,7 @@ Status make_revocation_error() {
 }  // namespace
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {
+  if (reads_snapshot() && request_path_.admission->limits_snapshots()) return false;
   return (demand.is_write() ? grant_->access->has_write_access() : read_scheduler_.can_start_read()) &&
          request_path_.admission->try_admit(demand);
 }
@@ -18,6 +19,8 @@ Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   if (demand.is_write() && !grant_->access->has_write_access())
     ECVOL_CO_RETURN_IF_ERROR(co_await grant_->access->acquire_write_access());
+  if (reads_snapshot())
+    co_await request_path_.admission->wait_for_snapshot_share(demand, [this] { return is_revoked(); });
   if (!demand.is_write()) co_await read_scheduler_.wait_for_turn();
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   co_await request_path_.admission->wait_for_admission(demand, this);
@@ -38,6 +41,7 @@ Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
   // The rights may have changed while the request waited.
   if (demand.is_write() ? !grant_->access->try_start_write() : is_revoked()) co_return make_revocation_error();
   const TimePoint start_time = get_time();
+  if (!reads_snapshot()) request_path_.admission->record_volume_use();
   request_path_.admission->start_request(demand);
   if (demand.is_write()) {
     read_scheduler_.record_write();
@@ -83,6 +87,7 @@ Task<Result<std::vector<NbdExtent>>> VolumeExport::get_allocation(uint64_t offse
 
 Task<Result<std::vector<NbdBitmapExtent>>> VolumeExport::read_bitmap(std::string name, uint64_t offset,
                                                                      uint64_t length) {
+  exported_volume_->record_bitmap_use(*grant_, name);
   const Result<std::vector<ChangeRun>> runs =
       co_await run_request({RequestKind::kBlockStatus, length}, volume_->get_changes(std::move(name), offset, length));
   ECVOL_CO_RETURN_IF_ERROR(runs.status());

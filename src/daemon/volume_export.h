@@ -48,6 +48,8 @@ class VolumeExport final : public NbdExport {
   template <typename T>
   Task<T> run_request(RequestDemand demand, Task<T> request);
   Status check_grant() const;
+  // Only a snapshot's requests have no order.
+  bool reads_snapshot() const { return request_path_.order == nullptr; }
 
   const std::shared_ptr<Volume> volume_;
   const std::shared_ptr<ExportedVolume> exported_volume_;

@@ -10,6 +10,10 @@ from harness import REPOSITORY, run_ecvol, wait_until, write_pattern
 def test_alerts_and_dashboard_use_only_exported_metrics(cluster):
     cluster.run_admin("disk", "add-spare", cluster.disks[6]["uri"])
     write_pattern(cluster.create_volume("db", "8MiB"), 1)
+    for target, expected_status in ((cluster.socket, 0), (cluster.directory / "absent", 1)):
+        cluster.run_admin("snapshot", "backup", "db", "--to", target, "--prefix", "x.", expected_status=expected_status)
+    wait_until(lambda: "failure_timestamp_seconds{" in fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1],
+               "the failure's metric")
     text = fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1]
     exported_names = set(re.findall(r"^ecvol_\w+", text, re.MULTILINE))
     for path in ("prometheus/alerts.yml", "grafana/ecvol.json"):

@@ -80,6 +80,30 @@ TEST_F(VolumeAdmissionTest, IopsLimitAllowsOneBurstAndThenTheRate) {
   EXPECT_EQ(volume.statistics->overloaded_nanoseconds.get_value(), 0U);
 }
 
+// Sends one request at a time, like a connection, and counts the bytes that are admitted within 10 s.
+Task<> read_continuously(VolumeAdmission& admission, bool is_snapshot, uint64_t& byte_count) {
+  const RequestDemand demand{RequestKind::kRead, is_snapshot ? 256 * kKiB : kBlockSize};
+  for (const TimePoint end_time = get_time() + 10s; get_time() < end_time; byte_count += demand.length) {
+    if (is_snapshot) co_await admission.wait_for_snapshot_share(demand, [] { return false; });
+    co_await admission.wait_for_admission(demand, &byte_count);
+    if (!is_snapshot) admission.record_volume_use();
+  }
+}
+
+TEST_F(VolumeAdmissionTest, SnapshotGetsHalfOfTheLimitBesideAGuestAndAllOfItAlone) {
+  volume.admission->set_limits({.max_bytes_per_second = 10 * kMiB});
+  uint64_t guest_size = 0;
+  uint64_t snapshot_size = 0;
+  requests.spawn(read_continuously(*volume.admission, /*is_snapshot=*/false, guest_size));
+  requests.spawn(read_continuously(*volume.admission, /*is_snapshot=*/true, snapshot_size));
+  executor.advance_time(12s);
+  EXPECT_NEAR(guest_size, 50 * kMiB, 2 * kMiB);
+  EXPECT_NEAR(std::exchange(snapshot_size, 0), 50 * kMiB, 2 * kMiB);
+  requests.spawn(read_continuously(*volume.admission, /*is_snapshot=*/true, snapshot_size));
+  executor.advance_time(12s);
+  EXPECT_NEAR(snapshot_size, 100 * kMiB, 2 * kMiB);
+}
+
 TEST_F(VolumeAdmissionTest, RequestsLargerThanTheBurstPassAtTheRate) {
   volume.admission->set_limits({.max_bytes_per_second = kMiB});
   submit_requests(volume, 20, {RequestKind::kWrite, kMiB});

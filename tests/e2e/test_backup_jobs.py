@@ -1,0 +1,226 @@
+"""What `snapshot backup` owns, deletes and reports, and how it continues after a fault."""
+
+import itertools
+import json
+import re
+import time
+
+import pytest
+
+from backup_support import (corrupt_block, list_backups, run_backup, run_killed_backup, run_observed_backup,
+                            start_backup)
+from daemon_support import fetch_url, run_json
+from harness import MIB, wait_until
+from snapshot_model import (BLOCK_SIZE, check_export, create_filled_volume, list_states, open_export, read_content,
+                            restart_controller, write_random)
+
+
+@pytest.fixture
+def vault(start_cluster):
+    return start_cluster()
+
+
+def list_volume_names(cluster):
+    return sorted(volume["name"] for volume in run_json(cluster, "volume", "list"))
+
+
+@pytest.mark.xfail(strict=True, reason="the send does not yet mark a backup's volume")
+def test_mutual_backups_keep_the_received_ones(cluster, vault):
+    sets = {"east": cluster, "west": vault}
+    volumes = {name: create_filled_volume(sets[name], "db", MIB) for name in sets}
+    contents = {}
+    for _, (source_name, target_name) in itertools.product(range(3), itertools.permutations(sets)):
+        uri, content = volumes[source_name]
+        write_random(uri, 0, BLOCK_SIZE, content)
+        [report] = run_backup(sets[source_name], sets[target_name], "--all", "--prefix", f"{source_name}.")
+        contents[f"{sets[target_name].uri}/{source_name}.{report['name']}"] = bytes(content)
+    assert [list_volume_names(cluster), list_volume_names(vault)] == [["db", "west.db"], ["db", "east.db"]]
+    for uri, content in contents.items():
+        check_export(uri, content)
+
+
+@pytest.mark.xfail(strict=True, reason="the send does not yet mark a backup's volume")
+def test_second_site_and_second_target_need_no_label(cluster, vault, start_cluster):
+    site = start_cluster()
+    uri, content = create_filled_volume(cluster, "db", MIB)
+    for expected_size in (MIB, BLOCK_SIZE):
+        write_random(uri, 0, BLOCK_SIZE, content)
+        for source, target, prefix in ((cluster, vault, ""), (vault, site, ""), (cluster, site, "direct.")):
+            [report] = run_backup(source, target, "--all", "--prefix", prefix)
+            assert report["copied_bytes"] == expected_size
+            check_export(f"{target.uri}/{prefix}{report['name']}", content)
+    assert [len(list_backups(*pair)) for pair in ((vault, "db"), (site, "db"), (site, "direct.db"))] == [2] * 3
+    assert run_backup(site, cluster, "--all", "--prefix", "site.") == []
+
+
+def test_job_leaves_an_operators_snapshots_with_its_names(cluster, vault):
+    create_filled_volume(cluster, "db", MIB)
+    names = [time.strftime("backup-%Y%m%d-%H%M%S", time.gmtime(time.time() - age)) for age in (2, 1)]
+    for name in names:
+        cluster.run_admin("snapshot", "create", name, "db")
+    cluster.run_admin("snapshot", "send", f"db/{names[0]}", "--to", vault.socket)
+    for _ in range(2):
+        [report] = run_backup(cluster, vault, "db", "--keep", 1)
+    assert list(list_states(cluster).values()) == ["ready", "ready", "bookmark"]
+    assert list(list_states(vault)) == [f"db/{names[0]}", report["name"]]
+
+
+def test_shared_target_refuses_a_second_source_with_the_same_name(cluster, vault, start_cluster):
+    other = start_cluster()
+    _, content = create_filled_volume(cluster, "db", MIB)
+    create_filled_volume(other, "db", MIB)
+    [report] = run_backup(cluster, vault, "db", "--keep", 1)
+    [refusal] = run_backup(other, vault, "db", "--keep", 1, expected_status=1)
+    assert "--prefix" in refusal["error"]["message"] and list_states(other) == {}
+    run_backup(other, vault, "db", "--keep", 1, "--prefix", "other.")
+    check_export(f"{vault.uri}/{report['name']}", content)
+
+
+def test_snapshot_that_vanishes_before_its_send_is_a_failure(cluster, vault):
+    for name in ("archive", "db"):
+        cluster.create_volume(name, MIB)
+
+    def remove_content(operation):
+        if operation == "backup/create-snapshots":
+            cluster.run_admin("snapshot", "delete", *list_states(cluster, "db"), "--keep-bookmark")
+        return False
+
+    status, reports = run_observed_backup(cluster, vault, remove_content, "--all")
+    assert (status, ["error" in report for report in reports]) == (1, [False, True])
+    assert len(run_backup(cluster, vault, "--all")) == 2
+
+
+def test_retention_spares_a_backup_until_its_reader_has_ended(cluster, vault):
+    uri, content = create_filled_volume(cluster, "db", MIB)
+    [first] = run_backup(cluster, vault, "db", "--keep", 1)
+    with open_export(f"{vault.uri}/{first['name']}") as handle:
+        for _ in range(2):
+            write_random(uri, 0, MIB, bytearray(content))
+            [report] = run_backup(cluster, vault, "db", "--keep", 1)
+            assert list(list_states(vault)) == [first["name"], report["name"]]
+        assert read_content(handle) == content
+    [report] = run_backup(cluster, vault, "db", "--keep", 1)
+    assert list(list_states(vault)) == [report["name"]]
+
+
+def test_backup_replaces_a_snapshot_that_has_a_bad_block(cluster, vault):
+    uri, content = create_filled_volume(cluster, "db", 2 * MIB)
+    corrupt_block(cluster, bytes(content[MIB:MIB + BLOCK_SIZE]))
+    run_backup(cluster, vault, "db", expected_status=1)
+    cluster.run_admin("scrub", "start", "--wait", expected_status=None)
+    cluster.run_admin("bad-block", "discard", "db", "--accept-data-loss")
+    write_random(uri, 0, 2 * MIB, content)
+    [report] = run_backup(cluster, vault, "db")
+    check_export(f"{vault.uri}/{report['name']}", content)
+    assert list_states(cluster) == {report["name"]: "bookmark"}
+
+
+def test_lower_keep_count_frees_a_full_target(cluster, vault):
+    uri, content = create_filled_volume(cluster, "db", 4 * MIB)
+    for _ in range(3):
+        write_random(uri, 0, 4 * MIB, content)
+        run_backup(cluster, vault, "db")
+    names = list_backups(vault, "db")
+    vault.create_volume("filler", vault.get_status()["free_bytes"])
+    write_random(uri, 0, 4 * MIB, content)
+    run_backup(cluster, vault, "db", expected_status=1)
+    assert list_backups(vault, "db") == names
+    report = run_backup(cluster, vault, "db", "--keep", 1)[-1]
+    check_export(f"{vault.uri}/{report['name']}", content)
+
+
+def test_backup_continues_after_a_kill_at_each_step(cluster, vault):
+    uri, content = create_filled_volume(cluster, "db", MIB)
+    for _ in range(2):
+        run_backup(cluster, vault, "db", "--keep", 1)
+    for change_count in itertools.count(1):
+        write_random(uri, change_count * BLOCK_SIZE, BLOCK_SIZE, content)
+        status, _ = run_killed_backup(cluster, vault, change_count, "db", "--keep", 1)
+        assert status != 1 and list_backups(vault, "db")
+        write_random(uri, 0, BLOCK_SIZE, content)
+        report = run_backup(cluster, vault, "db", "--keep", 1)[-1]
+        check_export(f"{vault.uri}/{report['name']}", content)
+        assert (list_states(cluster), list(list_states(vault))) == ({report["name"]: "bookmark"}, [report["name"]])
+        if status == 0:
+            break
+    assert change_count > 5
+
+
+def start_slow_backup(source, target, *arguments):
+    """Returns the process once it copies, and the content. The copy lasts for minutes under the volume's limit."""
+    _, content = create_filled_volume(source, "db", 16 * MIB)
+    source.run_admin("volume", "set", "db", "--max-bandwidth", "128KiB")
+    process = start_backup(source.socket, "db", "--to", target.socket, *arguments)
+    wait_until(lambda: any(volume["allocated_bytes"] for volume in run_json(target, "volume", "list")), "the copy")
+    return process, content
+
+
+def test_timeout_ends_a_backup_whose_source_hangs(cluster, vault):
+    create_filled_volume(cluster, "db", 16 * MIB)
+    cluster.run_admin("volume", "set", "db", "--max-bandwidth", "128KiB")
+    with start_backup(cluster.socket, "db", "--to", vault.socket, "--timeout", "8s") as process:
+        try:
+            wait_until(lambda: process.poll() or any(
+                volume["allocated_bytes"] for volume in run_json(vault, "volume", "list")), "the copy")
+            cluster.run_verb("pause", "controller0")
+            assert process.wait(50) == 1
+        finally:
+            process.kill()
+            cluster.run_verb("resume", "controller0")
+
+
+@pytest.mark.parametrize("failing_index", [0, 1])
+def test_backup_continues_through_a_failover(start_cluster, failing_index):
+    source, target = clusters = [start_cluster("--standby") for _ in range(2)]
+    process, content = start_slow_backup(source, target)
+    with process:
+        clusters[failing_index].run_verb("kill", "controller0")
+        clusters[failing_index].select_controller(1)
+        clusters[failing_index].wait_for_state("healthy")
+        source.run_admin("volume", "set", "db", "--max-bandwidth", 0)
+        [report] = json.loads(process.communicate()[0])
+    assert process.returncode == 0
+    check_export(f"{target.uri}/{report['name']}", content)
+
+
+def test_standby_option_names_the_targets_active_controller(cluster, start_cluster):
+    target = start_cluster("--standby")
+    cluster.create_volume("db", MIB)
+    absent_socket = cluster.directory / "absent"
+    run_json(cluster, "snapshot", "backup", "--to", absent_socket, "--to-standby", target.socket, "db")
+    assert len(list_backups(target, "db")) == 1
+
+
+def test_metrics_keep_the_last_backup_and_a_failure_through_a_restart(cluster, vault):
+    def get_times():
+        text = fetch_url(cluster.controllers[0]["http_url"], "/metrics")[1]
+        pattern = r'^ecvol_backup_(\w*)timestamp_seconds{volume="db",label="backup"} (\S+)'
+        return {kind: float(value) for kind, value in re.findall(pattern, text, re.MULTILINE)}
+
+    cluster.create_volume("db", MIB)
+    run_backup(cluster, vault, "--all")
+    backup_time = run_json(cluster, "snapshot", "list")[0]["created_unix_seconds"]
+    wait_until(lambda: get_times() == {"": backup_time}, "the time of the backup")
+    cluster.run_admin("snapshot", "backup", "--all", "--to", vault.directory / "absent", expected_status=1)
+    restart_controller(cluster)
+    wait_until(lambda: get_times().get("failure_", 0) >= backup_time, "the failure")
+    run_backup(cluster, vault, "--all")
+    wait_until(lambda: list(get_times()) == [""] and get_times()[""] > backup_time, "the end of the failure")
+
+
+def test_all_takes_one_snapshot_of_volumes_whose_names_exceed_a_request(start_cluster):
+    source, target = (start_cluster(disk_size="16GiB") for _ in range(2))
+    source.create_volume("template", MIB)
+    source.run_admin("volume", "freeze", "template")
+    for first_index in (0, 260):
+        source.run_admin("volume", "clone", "template", *(f"v{first_index + index:0127}" for index in range(260)))
+    run_observed_backup(source, target, lambda operation: operation == "backup/create-snapshots", "--all")
+    group_ids = [snapshot["group_id"] for snapshot in run_json(source, "snapshot", "list")]
+    assert group_ids == group_ids[:1] * 520
+
+
+@pytest.mark.parametrize("option", ["--to", "--to-set"])
+def test_empty_target_is_a_usage_error(cluster, option):
+    cluster.create_volume("db", MIB)
+    cluster.run_admin("snapshot", "backup", "db", option, "", "--prefix", "x-", expected_status=2)
+    assert list_volume_names(cluster) == ["db"]
