@@ -124,3 +124,18 @@ That is 20 minutes on 32 CPUs with perfect packing, so only overlapping the phas
 ## The first whole run
 
 With a warm compiler cache and eight jobs of a sweep beside it, the builds took 191 s. TSan's timed tests then took 1,181 s, and the ASan simulator 1,298 s. The lint follows that and takes about 150 s. **The aim of 20 minutes is missed.**
+
+## Intermittent failures
+
+An independent test by a model traced the failures of 5.0.0's run. Two were bugs of the product: [the scrub](bugs/scrub-skipped-blocks-in-the-overlay.md) and [a helper's socket](bugs/false-end-of-a-helper-socket.md).
+
+| Cause | Change |
+|---|---|
+| A merge could empty the checksum log after a test's last write (4 of 26 runs under TSan) | The test writes again, at most three times, and makes every comparison each time. |
+| All groups shared one disk. With stalls of 1.5 s in `fsync`, 12 of 460 tests failed, and with 20 ms for each, a disk of 100 ms was no outlier. | The clusters are on tmpfs. The disk server's own tests stay on a disk. |
+| A small `/dev/shm` silently selected the disk | The tests refuse to start. |
+| `empty_cache()` returned during the replay's writes, and while a member caught up | It waits for both. |
+| `find_free_port()` released an ephemeral port before its use | It locks a port below that range. |
+| The run's last lines named only the groups | They name each test and its first error. |
+
+Longer leases and absence timeouts for the tests without faults were not adopted. Only the disk had exceeded them, and they passed with 40% of each CPU taken in bursts of up to 300 ms.

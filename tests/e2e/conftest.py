@@ -21,6 +21,10 @@ CPU_BOUND_MODULE_NAMES = ("test_benchmark", "test_campaign", "test_corruption_un
                           "test_fleet", "test_hand_over", "test_http_limits", "test_local_drives", "test_order_wait",
                           "test_overload", "test_real_size", "test_record_machines", "test_scale", "test_servers",
                           "test_shared_drives", "test_slow_link", "test_standby", "test_tenant_isolation")
+# These test the disk server's I/O on a disk, or run programs and guest images from their directory.
+DISK_MODULE_NAMES = ("test_disk_server", "test_guest", "test_package", "test_vm_hosts", "test_vm_package",
+                     "test_vm_servers")
+MIN_SHARED_MEMORY_GIB = 8
 MIN_EXCLUSIVE_CPU_COUNT = 2
 SHARED_GROUP_CPU_COUNT = 4
 
@@ -28,6 +32,8 @@ SHARED_GROUP_CPU_COUNT = 4
 def pytest_configure() -> None:
     """Confines each parallel worker to a group of CPUs, which it shares only if there are too few for all workers."""
     if (worker_name := os.environ.get("PYTEST_XDIST_WORKER")) is None:
+        if shutil.disk_usage("/dev/shm").free < MIN_SHARED_MEMORY_GIB * 2**30:
+            raise pytest.UsageError(f"the tests need {MIN_SHARED_MEMORY_GIB} GiB of free space in /dev/shm")
         return
     cpus = sorted(os.sched_getaffinity(0))
     group_count = int(os.environ["PYTEST_XDIST_WORKER_COUNT"])
@@ -60,22 +66,13 @@ def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, Non
 
 
 @pytest.fixture
-def work_directory() -> Iterator[Path]:
-    """A temporary directory whose path is short enough for Unix sockets, unlike `tmp_path`."""
-    directory = Path(tempfile.mkdtemp(prefix="ecvol-test-"))
-    yield directory
-    shutil.rmtree(directory)
+def work_directory(request: pytest.FixtureRequest) -> Iterator[Path]:
+    """A temporary directory whose path is short enough for Unix sockets, unlike `tmp_path`.
 
-
-@pytest.fixture
-def memory_directory() -> Iterator[Path]:
-    """Like `work_directory`, but in /dev/shm if that has 8 GiB free.
-
-    For tests that bound the time of a reply under a bulk load. On a disk that other tests share, the bound would
-    measure that disk's fsync rate.
+    It is on tmpfs, because one stalled fsync of a shared disk would exceed the absence timeout in every running test.
     """
-    has_space = Path("/dev/shm").is_dir() and shutil.disk_usage("/dev/shm").free >= 8 * 2**30
-    with tempfile.TemporaryDirectory(prefix="ecvol-test-", dir="/dev/shm" if has_space else None) as directory:
+    parent = None if request.path.stem in DISK_MODULE_NAMES else "/dev/shm"
+    with tempfile.TemporaryDirectory(prefix="ecvol-test-", dir=parent) as directory:
         yield Path(directory)
 
 
@@ -104,7 +101,7 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
 
 
 @pytest.fixture
-def namespace_cluster(memory_directory: Path, request: pytest.FixtureRequest) -> Iterator[NamespaceCluster]:
+def namespace_cluster(work_directory: Path, request: pytest.FixtureRequest) -> Iterator[NamespaceCluster]:
     """An indirect parameter replaces the option --standby of `ecvol cluster up`."""
     # The namespace lives until this process's input is closed and the nodes have stopped.
     with subprocess.Popen(["unshare", "--map-root-user", "--net", "sh", "-c", "echo ready; cat"],
@@ -112,7 +109,7 @@ def namespace_cluster(memory_directory: Path, request: pytest.FixtureRequest) ->
         assert holder.stdout is not None
         if not holder.stdout.readline():
             pytest.skip("network namespaces are unavailable")
-        cluster = NamespaceCluster(memory_directory / "cluster", holder.pid)
+        cluster = NamespaceCluster(work_directory / "cluster", holder.pid)
         try:
             cluster.start_in_namespace(*getattr(request, "param", ["--standby"]))
             yield cluster

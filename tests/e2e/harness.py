@@ -20,6 +20,7 @@ SLOW_REBUILD = f"--controller-argument=--set=pacer.max_bytes_per_second={SLOW_RE
 SEVERAL_THREADS = [f"--controller-argument=--set=resources.{role}_thread_count=3"
                    for role in ("foreground", "destage", "rebuild")]
 CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|check failed|terminate called", re.IGNORECASE)
+PORT_LOCKS: list[socket.socket] = []
 # Debian leaves sfdisk and other tools that also work without root out of an ordinary user's PATH.
 os.environ["PATH"] += ":/usr/sbin"
 
@@ -47,8 +48,22 @@ def wait_until(predicate: Callable[[], Any], description: str, timeout: float = 
 
 
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    """Returns a port that no other test gets while this process lives.
+
+    The range is below the ephemeral ports and those of `ecvol cluster up`. The lock is an abstract socket, which has
+    the same scope as the port: the network namespace.
+    """
+    for port in range(12000, 20000):
+        lock = socket.socket(socket.AF_UNIX)
+        try:
+            lock.bind(f"\0ecvol-test-port-{port}")
+            socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            lock.close()
+            continue
+        PORT_LOCKS.append(lock)
+        return port
+    raise AssertionError("no port from 12000 to 19999 is free")
 
 
 def format_log_excerpt(text: str) -> str:
@@ -134,10 +149,22 @@ class Cluster:
         self.run_admin("rebuild", "wait", "--timeout", 240)
 
     def empty_cache(self) -> None:
-        """Restarts the controller after its destage, so that later reads come from the disks."""
+        """Restarts the controller after its destage, so that later reads come from the disks.
+
+        Returns when the replay's writes have ended, and each member that was in sync is in sync again.
+        """
+        def list_synchronized_members(status: dict[str, Any]) -> set[int]:
+            return {member["index"] for member in status["members"] if member["state"] == "in_sync"}
+
+        def has_recovered() -> bool:
+            status = self.get_status()
+            return (status["state"] not in ("standby", "recovering") and status["destage_backlog_bytes"] == 0
+                    and list_synchronized_members(status) >= expected_members)
+
         wait_until(lambda: self.get_status()["destage_backlog_bytes"] == 0, "an empty destage backlog")
+        expected_members = list_synchronized_members(self.get_status())
         self.run_verb("restart", "controller")
-        wait_until(lambda: self.get_status()["state"] not in ("standby", "recovering"), "the recovery")
+        wait_until(has_recovered, "the recovery")
 
     def check_parity(self) -> None:
         """Stops the controllers cleanly and runs `ecvol check`."""

@@ -44,13 +44,13 @@ def test_run_measures_the_headline_and_removes_its_set(work_directory):
 @pytest.mark.parametrize("scenario, expected_metric", [
     ("sata", "capacity_requests_per_second"), ("tls", "tls_rate_ratio"), ("low_rate", "controller_core_count"),
     ("boot_storm", "read_gb_per_second"), ("snapshots", "snapshot_gb")])
-def test_scenario_reports_its_metric_and_leaves_no_file(memory_directory, scenario, expected_metric):
-    output_directory = memory_directory / "output"
+def test_scenario_reports_its_metric_and_leaves_no_file(work_directory, scenario, expected_metric):
+    output_directory = work_directory / "output"
     result = run_program(BENCH, "run", *SMALLEST_SET, *SHORT_RUN, "--scenarios", scenario, "--json",
-                         "--parent-directory", memory_directory, "--output-directory", output_directory,
+                         "--parent-directory", work_directory, "--output-directory", output_directory,
                          timeout=RUN_TIMEOUT)
     assert json.loads(result.stdout)["scenarios"][0]["metrics"][expected_metric]["median"] > 0
-    assert list(memory_directory.iterdir()) == [output_directory]
+    assert list(work_directory.iterdir()) == [output_directory]
 
 
 def test_interrupted_run_removes_its_set(work_directory):

@@ -147,12 +147,20 @@ def test_documented_format_reads_the_merged_table_and_its_log(filled_set):
     client = connect_client(filled_set.uri)
     while cluster.get_status()["counters"]["merged_regions"] < 2:
         client.pwrite(CONTENT, 0)
-    client.pwrite(b"x" * BLOCK_SIZE, 0)
     client.shutdown()
-    reader, first_row = filled_set.stop_and_read_checksums()
-    assert reader.write_versions and reader.entries
-    assert reader.list_wrong_entries(range(0, first_row + 600, 7)) == []
-    assert reader.list_wrong_entries([first_row]) == []
+    # A merge that the load has started can empty the log after the last write. It has ended before the next one.
+    for content in (b"x", b"y", b"z"):
+        client = connect_client(filled_set.uri)
+        client.pwrite(content * BLOCK_SIZE, 0)
+        client.shutdown()
+        reader, first_row = filled_set.stop_and_read_checksums()
+        assert reader.write_versions
+        assert reader.list_wrong_entries(range(0, first_row + 600, 7)) == []
+        assert reader.list_wrong_entries([first_row]) == []
+        if reader.entries:
+            return
+        cluster.run_verb("up")
+    pytest.fail("the checksum log was empty after each of three writes")
 
 
 def find_colliding_blocks(reader, row):

@@ -33,9 +33,9 @@ def rebuild_with_corrupt_survivor(cluster):
     cluster.finish_rebuild()
 
 
-def test_garbage_on_a_survivor_during_a_rebuild_fails_no_request(memory_directory):
-    cluster = Cluster(memory_directory / "cluster")
-    history_path, log_path = memory_directory / "history", memory_directory / "recorder.log"
+def test_garbage_on_a_survivor_during_a_rebuild_fails_no_request(work_directory):
+    cluster = Cluster(work_directory / "cluster")
+    history_path, log_path = work_directory / "history", work_directory / "recorder.log"
     try:
         cluster.start_nodes(data=10, parity=2, disk_size=DISK_SIZE)
         size = cluster.get_status()["free_bytes"] // 5 // MIB * MIB

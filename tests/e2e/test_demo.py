@@ -20,15 +20,15 @@ os.execv(sys.argv[1], sys.argv[1:])
 """
 
 
-def test_demo_resumes_the_rebuild_and_verifies_every_block(memory_directory):
-    result = run_ecvol(*SMALL_DEMO, "--json", "--directory", memory_directory, expected_status=None, timeout=900)
-    check_logs(memory_directory.glob("*/*.log"))
+def test_demo_resumes_the_rebuild_and_verifies_every_block(work_directory):
+    result = run_ecvol(*SMALL_DEMO, "--json", "--directory", work_directory, expected_status=None, timeout=900)
+    check_logs(work_directory.glob("*/*.log"))
     assert result.returncode == 0, result.stderr
     report = json.loads(result.stdout)
     assert 0 < report["checkpoint_bytes_at_kill"] <= report["checkpoint_bytes_after_restart"]
     assert report["checkpoint_bytes_after_restart"] < report["rebuild_total_bytes"]
     assert report["checked_block_count"] * 4096 > 9 * report["rebuild_total_bytes"]
-    assert list(memory_directory.iterdir()) == []
+    assert list(work_directory.iterdir()) == []
 
 
 def test_killed_demo_leaves_no_process_and_no_disk_file(work_directory):

@@ -16,11 +16,11 @@ def skip_under_tsan():
 
 
 @needs_loop_devices
-def test_whole_rebuild_on_compact_stores_survives_a_takeover(memory_directory):
-    run_scale_model(memory_directory, "--local-drives", "--distributions", "uniform",
+def test_whole_rebuild_on_compact_stores_survives_a_takeover(work_directory):
+    run_scale_model(work_directory, "--local-drives", "--distributions", "uniform",
                     "--set", "engine.checksum_cache_size=0",
                     "--phases", "healthy:0.5s,rebuilding:10%,takeover:30%,replacement_restart")
-    output_directory = memory_directory / "output"
+    output_directory = work_directory / "output"
     report = json.loads((output_directory / "result.json").read_text())
     phases = {phase["name"]: phase for phase in report["scenarios"]}
     assert phases["healthy"]["runs"][0]["counters"]["table_block_reads"] > 0
@@ -28,15 +28,15 @@ def test_whole_rebuild_on_compact_stores_survives_a_takeover(memory_directory):
     assert phases["read_back"]["metrics"]["offline_member_count"]["median"] == 2
     assert report["totals"]["wrong_block_count"] == report["totals"]["failed_request_count"] == 0
     check_logs(output_directory.glob("logs/*/*.log"))
-    assert list(memory_directory.iterdir()) == [output_directory]
+    assert list(work_directory.iterdir()) == [output_directory]
 
 
 @needs_loop_devices
-def test_rebuild_and_disk_faults_on_emulated_drives(memory_directory):
-    output_directory = memory_directory / "output"
+def test_rebuild_and_disk_faults_on_emulated_drives(work_directory):
+    output_directory = work_directory / "output"
     result = run_program(BENCH, "run", "--local-drives", *SMALLEST_SET, *SHORT_RUN, "--json",
                          "--scenarios", "rebuild,disk_outage,slow_disk_reads,catch_up",
-                         "--parent-directory", memory_directory, "--output-directory", output_directory,
+                         "--parent-directory", work_directory, "--output-directory", output_directory,
                          timeout=RUN_TIMEOUT)
     report = json.loads(result.stdout)
     scenarios = {scenario["name"]: scenario for scenario in report["scenarios"]}
@@ -49,4 +49,4 @@ def test_rebuild_and_disk_faults_on_emulated_drives(memory_directory):
     assert report["read_back_count"] == 2
     assert report["totals"]["wrong_block_count"] == report["totals"]["failed_request_count"] == 0
     check_logs(output_directory.glob("logs/*.log"))
-    assert list(memory_directory.iterdir()) == [output_directory]
+    assert list(work_directory.iterdir()) == [output_directory]

@@ -23,8 +23,8 @@ VOLUME_NAMES = ["first", "second"]
 
 
 @pytest.fixture
-def servers(memory_directory):
-    started_servers = [DriveServer(memory_directory, index) for index in range(SLOT_COUNT)]
+def servers(work_directory):
+    started_servers = [DriveServer(work_directory, index) for index in range(SLOT_COUNT)]
     yield started_servers
     for server in started_servers:
         server.stop_process()
@@ -36,8 +36,8 @@ def has_protection_information():
 
 
 @pytest.fixture
-def guest(memory_directory, servers, has_protection_information):
-    started_guest = NvmeGuest(memory_directory, servers, MEMBER_COUNT, has_protection_information)
+def guest(work_directory, servers, has_protection_information):
+    started_guest = NvmeGuest(work_directory, servers, MEMBER_COUNT, has_protection_information)
     try:
         started_guest.wait_for_command("boot")
         yield started_guest
@@ -176,8 +176,8 @@ def reboot_guest(guest, is_clean):
     time.sleep(5)
 
 
-def test_set_keeps_its_promises_through_the_faults_of_nvme_drives(guest, servers, memory_directory):
-    history_path = memory_directory / "history"
+def test_set_keeps_its_promises_through_the_faults_of_nvme_drives(guest, servers, work_directory):
+    history_path = work_directory / "history"
     # The final check finds what the format or the replacement has not zeroed.
     for server in servers:
         server.send_command("garbage", 8 * MIB, DRIVE_SIZE - 16 * MIB)

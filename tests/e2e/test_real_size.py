@@ -10,10 +10,10 @@ PHASES = ["healthy:0.5s", "scrubbing:0.5s", "degraded:0.5s", "catching_up", "reb
           "replacement_restart"]
 
 
-def test_whole_rebuild_survives_restarts_and_is_read_back_without_two_members(memory_directory):
-    result = run_scale_model(memory_directory, "--distributions", "uniform", "--phases", ",".join(PHASES),
+def test_whole_rebuild_survives_restarts_and_is_read_back_without_two_members(work_directory):
+    result = run_scale_model(work_directory, "--distributions", "uniform", "--phases", ",".join(PHASES),
                              "--set", "engine.checksum_cache_size=0")
-    output_directory = memory_directory / "output"
+    output_directory = work_directory / "output"
     report = json.loads((output_directory / "result.json").read_text())
     metrics = {phase["name"]: {name: metric["median"] for name, metric in phase["metrics"].items()}
                for phase in report["scenarios"]}
@@ -38,6 +38,6 @@ def test_whole_rebuild_survives_restarts_and_is_read_back_without_two_members(me
     check_logs(output_directory.glob("logs/*/*.log"))
 
 
-def test_full_store_ends_the_run_with_its_cause(memory_directory):
-    result = run_scale_model(memory_directory, "--store-size", "128KiB", "--phases", "healthy:1m", expected_status=2)
+def test_full_store_ends_the_run_with_its_cause(work_directory):
+    result = run_scale_model(work_directory, "--store-size", "128KiB", "--phases", "healthy:1m", expected_status=2)
     assert "compact store" in result.stderr and "is full" in result.stderr

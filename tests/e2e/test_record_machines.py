@@ -17,22 +17,22 @@ def kill_process_group(process):
         os.killpg(process.pid, signal.SIGKILL)
 
 
-def test_recording_covers_a_rebuild_and_counts_a_failover(memory_directory):
+def test_recording_covers_a_rebuild_and_counts_a_failover(work_directory):
     network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     disks = [f"{network}.{index + 1}:7010" for index in range(6)]
     hosts = [f"{network}.101", f"{network}.102"]
 
     def wait_for_output(name, text):
-        wait_until(lambda: text in (memory_directory / f"{name}.log").read_text(), f"'{text}' from {name}")
+        wait_until(lambda: text in (work_directory / f"{name}.log").read_text(), f"'{text}' from {name}")
 
     def get_state(name):
-        socket_path = memory_directory / name / "ecvold.sock"
+        socket_path = work_directory / name / "ecvold.sock"
         return run_ecvol("--socket", socket_path, "status", "--json", expected_status=None).stdout
 
     with ExitStack() as stack:
         def start_role(role, name, *arguments):
-            log = stack.enter_context((memory_directory / f"{name}.log").open("w"))
-            command = [*SCRIPT, role, memory_directory / name, *arguments]
+            log = stack.enter_context((work_directory / f"{name}.log").open("w"))
+            command = [*SCRIPT, role, work_directory / name, *arguments]
             process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True))
             stack.callback(kill_process_group, process)
             return process
@@ -47,17 +47,17 @@ def test_recording_covers_a_rebuild_and_counts_a_failover(memory_directory):
         start_role("controller", "controller1", hosts[1], *disks[:5])
         wait_until(lambda: '"standby"' in get_state("controller1"), "the standby")
         for name in ("controller0", "controller1"):
-            run_program(*SCRIPT, "volumes", memory_directory / name, "--volumes", 2, "--size", "16MiB")
+            run_program(*SCRIPT, "volumes", work_directory / name, "--volumes", 2, "--size", "16MiB")
         recorder = start_role("record", "client", *hosts, "--volumes", "2", "--duration", "10m", "--rate", "100",
                               "--max-request-size", "1MiB")
         wait_for_output("client", "The load is running")
-        result = run_program(*SCRIPT, "rebuild", memory_directory / "controller0", 1, disks[5])
+        result = run_program(*SCRIPT, "rebuild", work_directory / "controller0", 1, disks[5])
         assert "rebuild_seconds=" in result.stdout
         active_controller.kill()
         wait_until(lambda: '"healthy"' in get_state("controller1"), "the takeover")
         wait_for_output("client/agent", f"connected to the controller {hosts[1]}")
         recorder.terminate()
         assert recorder.wait(timeout=120) == 1
-    summary = (memory_directory / "client.log").read_text().splitlines()[-1]
-    check_logs(find_logs(memory_directory))
+    summary = (work_directory / "client.log").read_text().splitlines()[-1]
+    check_logs(find_logs(work_directory))
     assert re.match(r"FAILED: violations=0 requests_with_error=0 failovers=[1-9]\d* reconnections=[1-9]", summary)

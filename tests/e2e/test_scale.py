@@ -2,8 +2,6 @@
 
 import json
 import resource
-import shutil
-import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,16 +19,14 @@ SCRUB_TIMEOUT = 1200  # Seconds. A scrub takes minutes under a sanitizer.
 
 
 @pytest.fixture
-def sparse_cluster() -> Iterator[Cluster]:
-    """A cluster that is not started yet. It is on tmpfs, because ext4 limits a file to 16 TiB."""
-    directory = Path(tempfile.mkdtemp(prefix="ecvol-test-", dir="/dev/shm"))
-    cluster = Cluster(directory / "cluster")
+def sparse_cluster(work_directory: Path) -> Iterator[Cluster]:
+    """A cluster that is not started yet. It needs tmpfs, because ext4 limits a file to 16 TiB."""
+    cluster = Cluster(work_directory / "cluster")
     yield cluster
     try:
         check_logs(cluster.directory.glob("*.log"))
     finally:
         cluster.delete_nodes()
-        shutil.rmtree(directory)
 
 
 def connect_client(uri: str) -> nbd.NBD:
