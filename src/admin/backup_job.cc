@@ -33,7 +33,8 @@ BackupTimes list_backup_times(const VolumeInfo& volume) {
     const bool is_old_bookmark = snapshot.creator == kUnknownCreator && snapshot.origin == 0 && snapshot.is_bookmark;
     if (!is_job_snapshot(snapshot) && !is_old_bookmark) continue;
     const std::optional<BackupName> name = parse_backup_name(snapshot.name);
-    if (!name) continue;
+    // A job leaves a volume out once it is frozen.
+    if (!name || volume.attributes.contains(kTemplateAttribute)) continue;
     uint64_t& time = job_times[{name->label, snapshot.creator}];
     if (time == 0 || snapshot.is_bookmark) time = snapshot.created_unix_seconds;
   }

@@ -195,6 +195,12 @@ uint32_t compute_job_id(std::string_view text) {
   return std::max(static_cast<uint32_t>(hash), kInheritedCreator + 1);
 }
 
+uint32_t compute_max_keep_count(const std::string& label) {
+  constexpr size_t kEntriesSize = 2036;  // kMaxSnapshotListSize without the list's own fields.
+  constexpr size_t kMaxEntryOverhead = 48;
+  return std::max<size_t>(kEntriesSize / (format_backup_name({label, {}}).size() + kMaxEntryOverhead), 1) - 1;
+}
+
 std::string format_backup_owner(const BackupOwner& owner) {
   return fmt::format("{:x} {:x} {:x}", owner.volume_id, owner.creator, fmt::join(owner.set_ids, " "));
 }

@@ -22,6 +22,9 @@ inline constexpr uint32_t kInheritedCreator = 2;
 // A hash of `text` that is above kInheritedCreator. It is stored, and so must not change.
 uint32_t compute_job_id(std::string_view text);
 
+// The most backups with that label that fit the list of a volume's snapshots beside a new one.
+uint32_t compute_max_keep_count(const std::string& label);
+
 // Stored with a backup's volume.
 struct BackupOwner {
   bool operator==(const BackupOwner&) const = default;

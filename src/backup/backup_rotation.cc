@@ -98,6 +98,12 @@ class BackupRotation {
 
   Status back_up_volumes() {
     ECVOL_RETURN_IF_ERROR(run_with_failover(source_, source_, [this] { return select_volumes(); }));
+    if (const uint32_t max_count = compute_max_keep_count(options_.label); options_.keep_count > max_count) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "a volume can list only {} backups with a label of {} characters; lower --keep or shorten --label", max_count,
+          options_.label.size());
+    }
     ECVOL_RETURN_IF_ERROR(target_.connect());
     if (source_.get_status().is_catalog_damaged)
       return absl::DataLossError("the set's catalog is damaged, so it may hide volumes and takes no snapshot");

@@ -52,8 +52,9 @@ Status SetConnection::connect() {
                               format_health(*status)));
     }
     error.Update(make_error(ErrorCode::kUnavailable, "no controller serves set {}", status_.set_uuid));
-    // An address at which no set has ever answered is more likely wrong than in a failover.
-    if (status_.set_uuid.empty() || Clock::now() >= deadline) {
+    // A single address at which no set has ever answered is more likely wrong than in a failover.
+    const bool is_wrong_address = status_.set_uuid.empty() && (controllers_.size() == 1 || !is_interruption(error));
+    if (is_wrong_address || Clock::now() >= deadline) {
       error_ = error;
     } else {
       std::this_thread::sleep_for(kStatusInterval);

@@ -13,6 +13,9 @@ from daemon_support import fetch_url, run_json
 from harness import MIB, wait_until
 from snapshot_model import (BLOCK_SIZE, check_export, create_filled_volume, list_states, open_export, read_content,
                             restart_controller, write_random)
+from stored_backup_set import SIZE, STORED_SUFFIX, WRITES
+from stored_clone_set import build_content
+from stored_set import load_images, start_on_images
 
 
 @pytest.fixture
@@ -146,6 +149,18 @@ def test_backup_continues_after_a_kill_at_each_step(cluster, vault):
     assert change_count > 5
 
 
+def test_job_continues_the_backups_of_release_5(start_cluster):
+    cluster = start_on_images(start_cluster, load_images(STORED_SUFFIX))
+    restart_controller(cluster)
+    old_names = list_backups(cluster, "copy.db")
+    reports = run_backup(cluster, cluster, "db", "--prefix", "copy.", "--keep", 3)
+    assert [report["copied_bytes"] for report in reports] == [BLOCK_SIZE, 0]
+    names = list_backups(cluster, "copy.db")
+    assert names[0] == old_names[1] and list_states(cluster, "db") == {reports[1]["name"]: "bookmark"}
+    for name, write_count in zip(names, (2, 3, 3), strict=True):
+        check_export(f"{cluster.uri}/copy.db/{name}", build_content(SIZE, WRITES[:write_count]))
+
+
 def start_slow_backup(source, target, *arguments):
     """Returns the process once it copies, and the content. The copy lasts for minutes under the volume's limit."""
     _, content = create_filled_volume(source, "db", 16 * MIB)
@@ -216,11 +231,19 @@ def test_all_takes_one_snapshot_of_volumes_whose_names_exceed_a_request(start_cl
         source.run_admin("volume", "clone", "template", *(f"v{first_index + index:0127}" for index in range(260)))
     run_observed_backup(source, target, lambda operation: operation == "backup/create-snapshots", "--all")
     group_ids = [snapshot["group_id"] for snapshot in run_json(source, "snapshot", "list")]
-    assert group_ids == group_ids[:1] * 520
+    assert len(group_ids) == 520 and len(set(group_ids)) == 1
 
 
 @pytest.mark.parametrize("option", ["--to", "--to-set"])
 def test_empty_target_is_a_usage_error(cluster, option):
     cluster.create_volume("db", MIB)
     cluster.run_admin("snapshot", "backup", "db", option, "", "--prefix", "x-", expected_status=2)
+    cluster.run_admin("snapshot", "create", "first", "db")
+    cluster.run_admin("snapshot", "send", "db/first", option, "", "--volume", "copy", expected_status=2)
     assert list_volume_names(cluster) == ["db"]
+
+
+def test_keep_count_that_cannot_fit_is_refused_at_the_first_run(cluster, vault):
+    cluster.create_volume("db", MIB)
+    error = run_backup(cluster, vault, "db", "--keep", 25, "--label", "n" * 48, expected_status=1)["error"]
+    assert "--keep" in error["message"] and list_states(cluster) == {}

@@ -1,1 +1,1 @@
-ecvol_add_test(backup ecvol_backup)
+ecvol_add_test(backup ecvol_backup ecvol_catalog)

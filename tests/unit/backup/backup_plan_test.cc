@@ -5,6 +5,8 @@
 #include <functional>
 
 #include "admin/backup_job.h"
+#include "base/archive.h"
+#include "engine/catalog/snapshot_list.h"
 
 namespace ecvol {
 namespace {
@@ -261,6 +263,25 @@ TEST(BackupPlanTest, FullTargetLosesOnlyADueBackupWhoseSpaceSuffices) {
   model.target.snapshots.pop_back();
   const BackupProgress progress{.new_name = format_name(2000), .is_target_full = true, .missing_bytes = 0};
   EXPECT_EQ(choose_backup_step(model.job, model.source, model.target, progress)->action, Action::kSend);
+}
+
+TEST(BackupPlanTest, MaxKeepCountFitsTheSnapshotList) {
+  EXPECT_GE(compute_max_keep_count("backup"), 25U);
+  for (size_t length = 1; length <= 112; ++length) {
+    const std::string label(length, 'n');
+    SnapshotList list{.epoch = UINT32_MAX, .entries = {}};
+    for (uint32_t index = 0; index <= compute_max_keep_count(label); ++index) {
+      list.entries.push_back({.id = 200'000'000 + index,
+                              .state = SnapshotState::kAvailable,
+                              .name = format_name(0, label),
+                              .random_value = UINT32_MAX,
+                              .unix_seconds = UINT32_MAX,
+                              .block_count = UINT32_MAX,
+                              .origin = UINT64_MAX,
+                              .creator = UINT32_MAX});
+    }
+    EXPECT_LE(encode_value(list).size(), kMaxSnapshotListSize) << length;
+  }
 }
 
 TEST(BackupPlanTest, StoredValuesDoNotChange) {
