@@ -225,6 +225,20 @@ std::vector<HealthReport> list_warnings(const SetStatus& status) {
         "Bring back the absent or unreadable disks. If they cannot return, give up the blocks that depend on them",
         "bad-block discard --accept-data-loss"));
   }
+  if (status.unprotected_volume_count != 0) {
+    warnings.push_back(make_warning(
+        "SNAPSHOTS_UNPROTECTED",
+        fmt::format("the set lacks the space that the snapshots of {} may need",
+                    format_count(status.unprotected_volume_count, "volume")),
+        "Delete snapshots or volumes, or accept their expiry with `ecvol volume set NAME --snapshot-reserve SIZE`. "
+        "`ecvol volume list --json` marks the volumes with has_unprotected_snapshots",
+        "snapshot list"));
+  }
+  if (status.expired_snapshot_count != 0) {
+    warnings.push_back(
+        make_warning("SNAPSHOTS_EXPIRED", format_count(status.expired_snapshot_count, "snapshot") + " expired",
+                     "Find the cause in the events, delete the expired snapshots, and take new ones", "snapshot list"));
+  }
   for (const SpareStatus& spare : status.spares) {
     if (spare.is_usable) continue;
     warnings.push_back(

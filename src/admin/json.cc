@@ -24,7 +24,7 @@ namespace ecvol {
 #define ECVOL_NEWER_SET_FIELDS                                                                                      \
   rank, has_handed_over, tolerated_server_failure_count, tolerated_rack_failure_count, template_count, clone_count, \
       seconds_without_redundancy, total_seconds_without_redundancy, snapshot_count, expired_snapshot_count,         \
-      snapshot_bytes, recent_writes_per_second, recent_host_count
+      snapshot_bytes, snapshot_space_bytes, unprotected_volume_count, recent_writes_per_second, recent_host_count
 #define ECVOL_ENCODE_FIELD(field) document[#field] = value.field;
 #define ECVOL_DECODE_FIELD(field) document.at(#field).get_to(value.field);
 #define ECVOL_DECODE_NEWER_FIELD(field) value.field = document.value(#field, value.field);

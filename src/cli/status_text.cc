@@ -154,10 +154,11 @@ void append_resources(std::string& text, const SetStatus& status) {
     append_field(text, "clones",
                  fmt::format("{} of {}", status.clone_count, format_count(status.template_count, "template")));
   }
-  if (status.snapshot_bytes + status.expired_snapshot_count != 0) {
-    append_field(text, "snapshots",
-                 fmt::format("{} in {}, {} expired", status.snapshot_count, format_size(status.snapshot_bytes),
-                             status.expired_snapshot_count));
+  if (status.snapshot_space_bytes + status.snapshot_bytes + status.expired_snapshot_count != 0) {
+    append_field(
+        text, "snapshots",
+        fmt::format("{} in {}, {} expired; they reserve {}", status.snapshot_count, format_size(status.snapshot_bytes),
+                    status.expired_snapshot_count, format_size(status.snapshot_space_bytes)));
   }
   append_field(text, "backlog", format_size(status.destage_backlog_bytes) + " to destage");
   append_field(text, "checksums", format_checksum_status(status));

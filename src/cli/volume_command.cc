@@ -1,6 +1,7 @@
 #include "cli/volume_command.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
@@ -62,6 +63,13 @@ std::string format_volume_list(const Json& response) {
 
 namespace {
 
+Result<Json> parse_snapshot_reserve(std::string_view text) {
+  if (absl::EqualsIgnoreCase(std::string(text), "auto")) return Json();
+  const Result<uint64_t> size = parse_size(text);
+  ECVOL_RETURN_IF_ERROR(size.status());
+  return Json(*size);
+}
+
 std::string format_volume(const Json& volume) {
   const uint64_t max_iops = volume.at("max_iops");
   const uint64_t max_rate = volume.at("max_bytes_per_second");
@@ -78,10 +86,16 @@ std::string format_volume(const Json& volume) {
   if (volume.at("is_template"))
     rows.push_back({"template:", "frozen, with " + format_count(volume.at("clone_count"), "clone")});
   if (!volume.at("template").is_null()) rows.push_back({"clone of:", volume.at("template")});
-  if (volume.at("snapshot_count") != 0 || volume.at("snapshot_reserve_bytes") != 0) {
-    rows.push_back({"snapshots:", fmt::format("{} in {}, {} reserved", volume.at("snapshot_count").dump(),
-                                              format_size(volume.at("snapshot_bytes")),
-                                              format_size(volume.at("snapshot_reserve_bytes")))});
+  if (volume.at("snapshot_count") != 0 || volume.at("snapshot_reserve_bytes") != 0 ||
+      volume.value("has_snapshot_reserve", false)) {
+    std::string expiry = volume.value("has_unprotected_snapshots", false) ? ", which is too little" : "";
+    if (volume.value("has_snapshot_reserve", false))
+      expiry = "; they may expire beyond " + format_size(volume.at("snapshot_reserve_bytes"));
+    rows.push_back(
+        {"snapshots:",
+         fmt::format("{} in {}, {} reserved{}", volume.at("snapshot_count").dump(),
+                     format_size(volume.at("snapshot_bytes")),
+                     format_size(volume.value("snapshot_space_bytes", volume.at("snapshot_reserve_bytes"))), expiry)});
   }
   if (!volume.at("rollback").is_null())
     rows.push_back({"rollback:", "unfinished, to " + volume.at("rollback").get<std::string>()});
@@ -154,6 +168,12 @@ void add_setting_options(CLI::App& command, const std::shared_ptr<Json>& argumen
                                   "TLS identities that may write, separated by commas");
   add_request_option<std::string>(command, "--read-only-identities", arguments, "read_only_identities",
                                   "TLS identities that may read, separated by commas");
+  add_parsed_option(
+      command, "--snapshot-reserve", parse_snapshot_reserve,
+      [=](const Json& size) { (*arguments)["snapshot_reserve_bytes"] = size; },
+      "Reserve only this much for snapshots, and let them expire beyond it in a full set; auto (the default) reserves "
+      "all that they may need")
+      ->type_name("SIZE|auto");
 }
 
 namespace {
@@ -336,9 +356,6 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       add_change_command({"set", "Store limits and access rules with a volume", "ecvol volume set db --max-iops 5000"},
                          "Changed the settings of volume {name}.");
   add_setting_options(set, arguments);
-  add_size_option(
-      set, "--snapshot-reserve", [=](uint64_t size) { (*arguments)["snapshot_reserve_bytes"] = size; },
-      "Set space aside, within which none of the volume's snapshots expires");
   set.add_flag_callback(
       "--reset", [=] { (*arguments)["reset"] = true; },
       "First remove the stored settings, so that the configuration's rules apply");

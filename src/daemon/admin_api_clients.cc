@@ -82,6 +82,9 @@ Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
                    {"is_backup", is_backup_volume(volume)},
                    {"snapshot_bytes", volume.snapshot_bytes},
                    {"snapshot_reserve_bytes", volume.snapshot_reserve_bytes},
+                   {"has_snapshot_reserve", volume.has_snapshot_reserve},
+                   {"snapshot_space_bytes", volume.snapshot_space_bytes},
+                   {"has_unprotected_snapshots", volume.has_unprotected_snapshots},
                    {"is_read_only", policy.is_read_only},
                    {"is_single_writer", policy.is_single_writer},
                    {"max_iops", policy.limits.max_iops},
@@ -109,7 +112,7 @@ Json describe_statistics(const ExportedVolume& volume) {
 }
 
 Task<Status> set_volume(ExportProvider& provider, Controller& controller, std::string name, VolumeAttributes settings,
-                        bool is_reset, std::optional<uint64_t> snapshot_reserve) {
+                        bool is_reset, std::optional<std::optional<uint64_t>> snapshot_reserve) {
   if (snapshot_reserve) ECVOL_CO_RETURN_IF_ERROR(co_await controller.set_snapshot_reserve(name, *snapshot_reserve));
   if (settings.empty() && !is_reset && !snapshot_reserve) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -177,9 +180,9 @@ void AdminApi::add_client_operations() {
     return documents;
   };
   operations_["volume/set"] = [this, &provider](RequestArguments& arguments) {
-    std::optional<uint64_t> snapshot_reserve;
+    std::optional<std::optional<uint64_t>> snapshot_reserve;
     if (arguments.has_value("snapshot_reserve_bytes"))
-      snapshot_reserve = arguments.read_value<uint64_t>("snapshot_reserve_bytes");
+      snapshot_reserve.emplace(arguments.read_nullable_value<uint64_t>("snapshot_reserve_bytes"));
     return run_change(arguments, set_volume(provider, controller_, arguments.read_value<std::string>("name"),
                                             read_volume_settings(arguments), arguments.read_value<bool>("reset", false),
                                             snapshot_reserve));

@@ -86,6 +86,9 @@ void add_set_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   metrics.add_scalar("set_snapshots", "Snapshots that can be read.", status.snapshot_count);
   metrics.add_scalar("set_expired_snapshots", "Snapshots that were given up.", status.expired_snapshot_count);
   metrics.add_scalar("set_snapshot_bytes", "Space that snapshots take.", status.snapshot_bytes);
+  metrics.add_scalar("set_snapshot_space_bytes", "Space that snapshots take or reserve.", status.snapshot_space_bytes);
+  metrics.add_scalar("set_unprotected_volumes", "Volumes whose snapshots lack reserved space.",
+                     status.unprotected_volume_count);
   metrics.add_scalar("set_catalog_damaged", "1 if the catalog is damaged beyond repair.", status.is_catalog_damaged);
   metrics.add_scalar("set_duplicate_disks", "Attached copies of members.", status.duplicate_disks.size());
   metrics.add_scalar("set_bad_blocks", "Blocks that read as an error.",

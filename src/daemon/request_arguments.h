@@ -33,6 +33,14 @@ class RequestArguments {
     return T();
   }
 
+  // Nothing if the argument is missing or null.
+  template <typename T>
+  std::optional<T> read_nullable_value(const std::string& key) {
+    read_keys_.insert(key);
+    if (!has_value(key) || document_.at(key).is_null()) return std::nullopt;
+    return read_value<T>(key);
+  }
+
   Status validate_arguments() const {
     ECVOL_RETURN_IF_ERROR(error_);
     for (const auto& entry : document_.items()) {

@@ -219,7 +219,7 @@ def read_reader_host(reader):
 
 def read_snapshot(reader):
     return reader.read_record("id state", "name random_value unix_seconds block_count group_id", "origin",
-                              "creator", name=FieldReader.read_bytes)
+                              "creator", "group_size", "merge_start_extent_count", name=FieldReader.read_bytes)
 
 
 def read_extensions(reader):
@@ -228,7 +228,8 @@ def read_extensions(reader):
     while reader.tell() < len(reader.getvalue()) and (volume_id := reader.read_int()):
         extensions[volume_id] = reader.read_record(
             "attachments", "reader_hosts", "template_id", "snapshot_epoch snapshots", "snapshot_reserve_extent_count",
-            "rollback_snapshot_id rollback_extent_count", attachments=make_list_reader(read_attachment),
+            "rollback_snapshot_id rollback_extent_count", "has_zero_reserve", "has_data_extent_count data_extent_count",
+            "send_reserve_extent_count", attachments=make_list_reader(read_attachment),
             reader_hosts=make_list_reader(read_reader_host), snapshots=make_list_reader(read_snapshot))
     return extensions
 

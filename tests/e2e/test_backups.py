@@ -216,6 +216,8 @@ def test_backup_is_a_full_copy_after_its_bookmark_has_expired(cluster, vault):
     uri, content = create_filled_volume(cluster, "db", 4 * MIB)
     cluster.run_admin("snapshot", "backup", "db", "--to", vault.socket)
     other_uri, other_content = create_filled_volume(cluster, "other", 2 * MIB)
+    for name in ("db", "other"):
+        cluster.run_admin("volume", "set", name, "--snapshot-reserve", 0)
     cluster.run_admin("snapshot", "create", "first", "db", "other")
     cluster.create_volume("filler", cluster.get_status()["free_bytes"])
     write_random(other_uri, 0, MIB, other_content)
@@ -233,6 +235,7 @@ def test_rollback_of_a_flattened_and_grown_clone_keeps_later_snapshots(cluster):
     cluster.run_admin("volume", "freeze", "debian")
     cluster.run_admin("volume", "clone", "debian", "vm1")
     uri = f"{cluster.uri}/vm1"
+    cluster.run_admin("volume", "set", "vm1", "--snapshot-reserve", 0)
     cluster.run_admin("snapshot", "create", "first", "vm1")
     first_content = content + bytes(2 * MIB)
     cluster.run_admin("volume", "flatten", "vm1")

@@ -109,6 +109,7 @@ def test_full_set_expires_a_snapshot_outside_its_reserve_and_fails_no_write(clus
     volumes = {name: create_filled_volume(cluster, name, 16 * MIB) for name in ("db", "web")}
     old_content = bytes(volumes["db"][1])
     cluster.run_admin("volume", "set", "db", "--snapshot-reserve", "24MiB")
+    cluster.run_admin("volume", "set", "web", "--snapshot-reserve", 0)
     cluster.run_admin("snapshot", "create", "monday", "db", "web")
     cluster.create_volume("filler", cluster.get_status()["free_bytes"])
     for uri, content in reversed(volumes.values()):

@@ -203,6 +203,8 @@ TEST(RollbackTest, SecondCallWaitsUntilTheFirstHasEnded) {
 
 TEST(RollbackTest, KeepsItsSnapshotAndItsSpaceInAFullSet) {
   RollbackSet set;
+  for (const char* name : {"volume", "db"})
+    set.require_ok(set.call(set.get_controller().set_snapshot_reserve(name, 0)));
   VolumeModel& other = set.create_snapshot(set.volume, "other");
   set.take_snapshot("a");
   set.write_range(0, RollbackSet::kBlockCount);

@@ -175,6 +175,7 @@ TEST(SnapshotTest, IndexesOverTheirLimitRefuseReadsUntilOneIsIdle) {
 
 TEST(SnapshotSpaceTest, OnlyTheOldestFreesSpaceAndTheLastFreesAll) {
   SnapshotSet set;
+  set.require_ok(set.call(set.get_controller().set_snapshot_reserve("volume", 0)));
   const uint64_t free_bytes = set.get_status().free_bytes;
   std::vector<VolumeModel*> snapshots;
   for (const char* name : {"a", "b", "c", "d"}) {
@@ -222,6 +223,7 @@ TEST(SnapshotSpaceTest, DeletionOfAVolumeFreesItsSnapshotsAndItsReserve) {
 
 TEST(SnapshotSpaceTest, FullSetExpiresTheOldestSnapshotAndFailsNoWrite) {
   SnapshotSet set;
+  set.require_ok(set.call(set.get_controller().set_snapshot_reserve("volume", 0)));
   VolumeModel& old_snapshot = set.create_snapshot(set.volume, "old");
   set.fill_volume(set.volume);
   VolumeModel& new_snapshot = set.create_snapshot(set.volume, "new");
@@ -244,6 +246,7 @@ TEST(SnapshotSpaceTest, FullSetExpiresTheOldestSnapshotAndFailsNoWrite) {
 
 TEST(SnapshotSpaceTest, OnlySnapshotExpiresDuringAWrite) {
   SnapshotSet set;
+  set.require_ok(set.call(set.get_controller().set_snapshot_reserve("volume", 0)));
   VolumeModel& snapshot = set.create_snapshot(set.volume, "s");
   set.create_full_volume();
   set.fill_volume(set.volume);
@@ -257,6 +260,7 @@ TEST(SnapshotSpaceTest, OnlySnapshotExpiresDuringAWrite) {
 // Each expiry takes several writes of the slow disks, which only delay a request (P7).
 TEST(SnapshotSpaceTest, WriteThatNeedsSeveralExpiriesOnSlowDisksSucceeds) {
   SnapshotSet set;
+  set.require_ok(set.call(set.get_controller().set_snapshot_reserve("volume", 0)));
   std::vector<VolumeModel*> snapshots(8);
   for (size_t index = 0; index < snapshots.size(); ++index)
     snapshots[index] = &set.create_snapshot(set.volume, fmt::format("s{}", index));
@@ -280,7 +284,10 @@ TEST(SnapshotSpaceTest, VolumeThatExceedsItsReserveMostLosesASnapshot) {
   VolumeModel& large = set.create_volume("large", SnapshotSet::kVolumeSize);
   VolumeModel& small = set.create_volume("small", 2 * kSnapshotExtentSize);
   set.require_ok(set.call(set.get_controller().set_snapshot_reserve("volume", 8 * kSnapshotExtentSize)));
-  for (VolumeModel* volume : {&large, &small}) set.fill_volume(*volume);
+  for (VolumeModel* volume : {&large, &small}) {
+    set.require_ok(set.call(set.get_controller().set_snapshot_reserve(volume->name, 0)));
+    set.fill_volume(*volume);
+  }
   const std::vector<VolumeModel*> snapshots = set.create_snapshots("s", {&set.volume, &large, &small});
   set.require_ok(set.write_blocks(large, 0, 64));
   set.create_full_volume();

@@ -9,6 +9,7 @@
 #include "engine/catalog/handle_request.h"
 #include "engine/catalog/volume_name.h"
 #include "engine/catalog/writer_upgrade.h"
+#include "engine/volume/received_volume.h"
 
 namespace ecvol {
 namespace {
@@ -127,11 +128,16 @@ Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
   return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_name(name));
 }
 
-void Catalog::update_totals() {
+void Catalog::update_free_bytes() {
   const uint64_t unreserved_count = totals_.is_damaged ? 0 : count_unreserved_extents();
   const uint64_t deleted_count = freeing_extent_count_ - trimmed_extents_.size();
   totals_.free_bytes = (unreserved_count - std::min(unreserved_count, deleted_count)) * layout_.get_extent_size();
   totals_.freeing_bytes = deleted_count * layout_.get_extent_size();
+}
+
+void Catalog::update_totals() {
+  grant_growth_reservations();
+  update_free_bytes();
   totals_.volume_count = volume_ids_.size();
   count_clones();
   count_snapshots();
@@ -169,8 +175,11 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .template_name = template_entry == entries_.end() ? "" : template_entry->second.volume.name,
           .clone_count = entry.clone_count,
           .snapshots = describe_snapshots(entry),
-          .snapshot_bytes = entry.count_log_extents() * layout_.get_extent_size(),
-          .snapshot_reserve_bytes = volume.snapshot_reserve_extent_count * layout_.get_extent_size(),
+          .snapshot_bytes = entry.logs.count_extents() * layout_.get_extent_size(),
+          .snapshot_space_bytes = entry.snapshot_reservation * layout_.get_extent_size(),
+          .snapshot_reserve_bytes = volume.snapshot_reserve_extent_count.value_or(0) * layout_.get_extent_size(),
+          .has_snapshot_reserve = volume.snapshot_reserve_extent_count.has_value(),
+          .has_unprotected_snapshots = lacks_growth_reservation(volume, entry.logs),
           .rollback_name = volume.snapshots.find_available_name(volume.rollback.snapshot_id)};
 }
 
@@ -224,8 +233,7 @@ Task<Status> Catalog::wait_for_pending_change(std::string name, TimePoint deadli
 }
 
 uint64_t Catalog::count_unreserved_extents() const {
-  const uint64_t usable_count = layout_.extent_count - layout_.get_first_volume_extent();
-  return usable_count - std::min(usable_count, reserved_extent_count_);
+  return count_usable_extents() - std::min(count_usable_extents(), reserved_extent_count_);
 }
 
 Status Catalog::check_space(uint64_t extent_count, uint64_t size, size_t volume_count) const {
@@ -235,7 +243,9 @@ Status Catalog::check_space(uint64_t extent_count, uint64_t size, size_t volume_
                     volume_count == 1 ? "a volume" : fmt::format("{} volumes", volume_count),
                     format_size_with_bytes(size), format_size(count_unreserved_extents() * extent_size),
                     format_size((extent_count - count_unreserved_extents()) * extent_size),
-                    totals_.snapshot_bytes == 0 ? "" : "; snapshots take " + format_size(totals_.snapshot_bytes));
+                    totals_.snapshot_space_bytes == 0
+                        ? ""
+                        : "; snapshots take or reserve " + format_size(totals_.snapshot_space_bytes));
 }
 
 Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
@@ -258,14 +268,18 @@ Task<> Catalog::run_exclusively(Task<> commit) {
   is_changing_ = false;
 }
 
-Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttributes attributes) {
+Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttributes attributes,
+                                    std::optional<uint64_t> snapshot_reserve) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(name));
   ECVOL_CO_RETURN_IF_ERROR(check_size(size));
   const TimePoint deadline = context_.get_io_deadline();
+  if (snapshot_reserve && !has_snapshots_flag_) ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
   ECVOL_CO_RETURN_IF_ERROR(
       co_await wait_for_change(name, count_extents(std::min(size, layout_.get_capacity())), deadline));
   std::vector<std::string> names = {std::move(name)};
-  VolumeEntry prototype{.size = size, .attributes = std::move(attributes)};
+  VolumeEntry prototype{.size = size,
+                        .attributes = std::move(attributes),
+                        .snapshot_reserve_extent_count = count_reserve_extents(snapshot_reserve)};
   co_return co_await add_volumes(std::move(names), std::move(prototype), deadline);
 }
 
@@ -274,8 +288,12 @@ Task<Status> Catalog::add_volumes(std::vector<std::string> names, VolumeEntry pr
     if (volume_ids_.contains(name) || deleted_names_.contains(name))
       co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
   }
-  const uint64_t extent_count = count_extents(prototype.size) * names.size();
+  uint64_t extent_count = count_extents(prototype.size) * names.size();
   ECVOL_CO_RETURN_IF_ERROR(check_space(extent_count, prototype.size, names.size()));
+  if (const uint64_t reserve_count = prototype.snapshot_reserve_extent_count.value_or(0); reserve_count != 0) {
+    extent_count += reserve_count * names.size();
+    ECVOL_CO_RETURN_IF_ERROR(check_reserve_space(extent_count, reserve_count));
+  }
   std::vector<VolumeEntry> volumes;
   prototype.id = store_.get_last_volume_id();
   for (std::string& name : names) {
@@ -303,6 +321,8 @@ Task<> Catalog::commit_new_volumes(std::vector<VolumeEntry> volumes) {
   if (!co_await store_.add_volumes(volumes)) co_return;
   for (const VolumeEntry& volume : volumes) {
     add_entry(volume);
+    reserved_extent_count_ -= volume.snapshot_reserve_extent_count.value_or(0);
+    update_snapshot_reservation(entries_.at(volume.id));
     entries_.at(volume.id).state->set_template(find_template_map(volume));
   }
 }
@@ -325,9 +345,18 @@ Status Catalog::check_entry_size(const VolumeEntry& volume) const {
   return {};
 }
 
+Status Catalog::check_entry_change(const VolumeEntry& volume, uint64_t added_extent_count) const {
+  ECVOL_RETURN_IF_ERROR(check_entry_size(volume));
+  const uint64_t extent_count = count_added_extents({&volume, 1});
+  if (extent_count == 0) return {};
+  return check_snapshot_space(extent_count + added_extent_count,
+                              fmt::format("volume {} with its snapshots", quote_name(volume.name)));
+}
+
 Task<Status> Catalog::change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline) {
-  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_change(volume, added_extent_count));
   reserved_extent_count_ += added_extent_count;
+  start_entry_change(volume);
   update_totals();
   co_return co_await apply_change(run_exclusively(commit_volume(std::move(volume))), deadline);
 }
@@ -341,7 +370,7 @@ Task<> Catalog::commit_volume(VolumeEntry volume) {
   });
   volume_ids_.erase(entry.volume.name);
   volume_ids_[volume.name] = volume.id;
-  entry.volume = std::move(volume);
+  finish_entry_change(entry);
 }
 
 void Catalog::retire_name(VolumeEntry& volume) {
@@ -383,24 +412,24 @@ Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor
 
 Task<> Catalog::commit_attribute_updates() {
   const std::vector<std::shared_ptr<AttributeUpdate>> updates = std::exchange(queued_updates_, {});
-  AttributeBatch batch;
   std::vector<Task<Status>> stores;
   stores.reserve(updates.size());
-  for (const std::shared_ptr<AttributeUpdate>& update : updates) stores.push_back(store_attributes(*update, batch));
+  for (const std::shared_ptr<AttributeUpdate>& update : updates) stores.push_back(store_attributes(*update));
   const std::vector<Status> results = co_await run_all(std::move(stores));
   // An update that changed nothing may rely on an earlier one of the batch.
   const auto abort_status = std::ranges::find_if(results, absl::IsAborted);
   for (size_t index = 0; index < updates.size(); ++index)
     updates[index]->result = abort_status == results.end() ? results[index] : *abort_status;
   if (abort_status != results.end()) co_return;
-  for (auto& [volume_id, volume] : batch) entries_.at(volume_id).volume = std::move(volume);
+  for (auto& [id, entry] : entries_) {
+    if (entry.next_volume) finish_entry_change(entry);
+  }
 }
 
-Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeBatch& batch) {
+Task<Status> Catalog::store_attributes(const AttributeUpdate& update) {
   const Result<Entry*> entry = find_entry(update.name);
   if (!entry.ok()) co_return entry.status();
-  const auto batch_entry = batch.find((*entry)->volume.id);
-  VolumeEntry volume = batch_entry == batch.end() ? (*entry)->volume : batch_entry->second;
+  VolumeEntry volume = (*entry)->next_volume.value_or((*entry)->volume);
   VolumeInfo info = describe_entry(**entry);
   info.attributes = volume.attributes;
   info.attachments = volume.attachments;
@@ -416,15 +445,17 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update, AttributeB
   const bool has_changed_holders = holders != store_.get_former_name_holders();
   if (info.attributes == volume.attributes && info.attachments == volume.attachments && !has_changed_holders)
     co_return Status{};
+  if (volume.attributes.contains(kReceivedAttribute) && !info.attributes.contains(kReceivedAttribute))
+    volume.send_reserve_extent_count = 0;
   volume.attributes = std::move(info.attributes);
   volume.attachments = std::move(info.attachments);
   if (totals_.is_damaged && (has_changed_holders || !store_.stays_in_intact_row(volume))) {
     co_return make_error(ErrorCode::kDataLoss, "the catalog is damaged, so volume {} cannot be changed",
                          quote_name(volume.name));
   }
-  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_change(volume));
   store_.set_former_name_holders(std::move(holders));
-  batch[volume.id] = volume;
+  start_entry_change(volume);
   const bool is_committed = co_await store_.store_volume(std::move(volume));
   co_return is_committed ? Status() : absl::AbortedError("the controller is no longer active");
 }
@@ -522,10 +553,11 @@ Task<> Catalog::commit_deletion(Entry entry) {
   }
   if (!co_await store_.erase_volume(volume_id)) co_return;
   VolumeEntry& volume = entries_.at(volume_id).volume;
-  if (!volume.snapshots.entries.empty() || volume.snapshot_reserve_extent_count != 0) {
+  if (!volume.snapshots.entries.empty() || entries_.at(volume_id).snapshot_reservation != 0) {
     volume.snapshots = {};
     volume.rollback = {};
-    volume.snapshot_reserve_extent_count = 0;
+    volume.snapshot_reserve_extent_count.reset();
+    volume.send_reserve_extent_count = 0;
     co_await update_undo_logs(entries_.at(volume_id));
   }
   std::vector<uint32_t> extents;

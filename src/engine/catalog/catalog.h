@@ -7,9 +7,11 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <span>
 
 #include "engine/catalog/catalog_store.h"
 #include "engine/catalog/extent_drainer.h"
+#include "engine/catalog/snapshot_space.h"
 #include "engine/volume/volume_state.h"
 
 namespace ecvol {
@@ -28,7 +30,9 @@ struct CatalogTotals {
   std::atomic<uint64_t> clone_count = 0;
   std::atomic<uint64_t> snapshot_count = 0;
   std::atomic<uint64_t> expired_snapshot_count = 0;
+  std::atomic<uint64_t> unprotected_volume_count = 0;
   std::atomic<uint64_t> snapshot_bytes = 0;
+  std::atomic<uint64_t> snapshot_space_bytes = 0;
   std::atomic<bool> is_damaged = false;
 };
 
@@ -61,13 +65,15 @@ class Catalog {
   std::vector<VolumeInfo> list_volumes() const;
   Result<VolumeInfo> get_volume_info(const std::string& name);
   std::vector<std::string> list_former_name_holders(const std::string& name) const;
-  Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes);
+  Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes,
+                             std::optional<uint64_t> snapshot_reserve);
   Task<Status> rename_volume(std::string name, std::string new_name);
   Task<Status> update_volume_attributes(std::string name, AttributeEditor editor);
   Task<Status> resize_volume(std::string name, uint64_t size);
   Task<Status> delete_volume(std::string name, bool deletes_snapshots);
   Task<Status> freeze_volume(std::string name);
-  Task<Status> clone_volume(std::string template_name, std::vector<std::string> names, VolumeAttributes attributes);
+  Task<Status> clone_volume(std::string template_name, std::vector<std::string> names, VolumeAttributes attributes,
+                            std::optional<uint64_t> snapshot_reserve);
   Task<Result<uint64_t>> flatten_volume(std::string name);
   Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds,
                                 uint32_t creator);
@@ -79,7 +85,9 @@ class Catalog {
                                            RollbackOptions options);
   Result<std::shared_ptr<Volume>> open_snapshot(const std::string& volume_name, const std::string& name, uint64_t nonce,
                                                 std::shared_ptr<void> owner);
-  Task<Status> set_snapshot_reserve(std::string name, uint64_t size);
+  Task<Status> set_snapshot_reserve(std::string name, std::optional<uint64_t> size);
+  // Without `saved_block_count`, it releases the space.
+  Task<Result<uint64_t>> reserve_send_space(std::string name, std::optional<uint64_t> saved_block_count);
   Task<Status> resolve_bad_block(std::string name, uint64_t offset, bool is_stored);
   // Gives up the damaged parts of the catalog: their ranges read as zeros afterwards, and their extents are freed.
   Task<Status> restore_catalog();
@@ -96,17 +104,14 @@ class Catalog {
 
  private:
   struct Entry {
-    uint64_t count_log_extents() const;
-    bool has_unused_reserve() const { return count_log_extents() < volume.count_reserve_extents(); }
-
-    VolumeEntry volume;  // As committed.
+    VolumeEntry volume;                      // As committed.
+    std::optional<VolumeEntry> next_volume;  // Is being committed. The space for both is reserved.
     uint64_t allocated_extent_count = 0;
     std::shared_ptr<VolumeState> state;
     std::shared_ptr<std::atomic<uint32_t>> open_count = std::make_shared<std::atomic<uint32_t>>(0);
     uint64_t open_serial = 0;  // Rises with each new handle.
     uint32_t clone_count = 0;  // As of the last update_totals().
-    // Has each undo log that the lane may use. Includes the allocations in progress.
-    std::map<uint32_t, std::vector<uint32_t>> extents_by_log;
+    UndoLogUsage logs;
     uint64_t snapshot_reservation = 0;  // Its part of `reserved_extent_count_`.
   };
   // One volume of a snapshot's creation.
@@ -114,6 +119,7 @@ class Catalog {
     uint32_t volume_id = 0;
     uint32_t log_id = 0;
     std::shared_ptr<VolumeState> state;
+    std::optional<uint32_t> old_data_extent_count;
     uint32_t first_extent = 0;
   };
   struct AttributeUpdate {
@@ -121,7 +127,6 @@ class Catalog {
     AttributeEditor editor;
     std::optional<Status> result;  // Set when its batch is committed.
   };
-  using AttributeBatch = std::map<uint32_t, VolumeEntry>;  // The new entries, by volume id.
 
   void add_entry(VolumeEntry volume);
   std::string get_identity(const VolumeEntry& volume) const {
@@ -130,7 +135,9 @@ class Catalog {
   VolumeInfo describe_entry(const Entry& entry) const;
   Result<Entry*> find_entry(const std::string& name);
   uint64_t count_extents(uint64_t size) const { return divide_rounding_up(size, layout_.get_extent_size()); }
+  // Visits every volume.
   void update_totals();
+  void update_free_bytes();
   // Waits for the earlier change, and briefly for freed extents if `extent_count` needs them.
   Task<Status> wait_for_change(std::string name, uint64_t extent_count, TimePoint deadline);
   // Also waits for the deletion of a volume that has `name` as its name or identity.
@@ -139,6 +146,7 @@ class Catalog {
   // refuse the volume before that.
   Task<Result<Entry*>> wait_until_unused(std::string name, TimePoint deadline,
                                          std::function<Status(const Entry&)> check);
+  uint64_t count_usable_extents() const { return layout_.extent_count - layout_.get_first_volume_extent(); }
   uint64_t count_unreserved_extents() const;
   // `extent_count` is for all `volume_count` volumes, and `size` for each.
   Status check_space(uint64_t extent_count, uint64_t size, size_t volume_count = 1) const;
@@ -153,9 +161,11 @@ class Catalog {
   // Replaces an entry of the volume table. `added_extent_count` extents are reserved for it.
   Task<Status> change_volume(VolumeEntry volume, uint64_t added_extent_count, TimePoint deadline);
   Status check_entry_size(const VolumeEntry& volume) const;
+  // The same for an existing volume, and for the space of its snapshots beside `added_extent_count` others.
+  Status check_entry_change(const VolumeEntry& volume, uint64_t added_extent_count = 0) const;
   // Commits all queued updates as one change, because hundreds of clients may connect or begin to write at once.
   Task<> commit_attribute_updates();
-  Task<Status> store_attributes(const AttributeUpdate& update, AttributeBatch& batch);
+  Task<Status> store_attributes(const AttributeUpdate& update);
   void retire_name(VolumeEntry& volume);
   Task<> commit_volume(VolumeEntry volume);
   Task<> run_deletion(Entry entry);
@@ -201,7 +211,6 @@ class Catalog {
   Task<Status> finish_rollbacks(std::vector<std::string> identities);
 
   // catalog_undo_logs.cc.
-  void update_snapshot_reservation(Entry& entry);
   void list_undo_logs(Entry& entry);
   void load_undo_logs(const absl::flat_hash_set<uint32_t>& volume_ids);
   void recover_snapshots(Entry& entry, uint64_t epoch);
@@ -217,12 +226,34 @@ class Catalog {
   // The same, without a compaction afterwards.
   Task<Status> commit_snapshot_change(std::vector<VolumeEntry> volumes);
   Task<bool> commit_snapshot_lists(std::vector<VolumeEntry> volumes);
+  std::optional<VolumeLocation> locate_log_block(ExtentOwner owner, uint64_t offset) const;
+
+  // catalog_snapshot_space.cc.
+  void update_snapshot_reservation(Entry& entry);
+  // What the snapshots reserve in addition if `volumes` replace their entries.
+  uint64_t count_added_extents(std::span<const VolumeEntry> volumes) const;
+  Status check_snapshot_space(uint64_t extent_count, std::string_view subject) const;
+  // These enclose the commit of an entry. The first follows the check of its space at once.
+  void start_entry_change(VolumeEntry volume);
+  void finish_entry_change(Entry& entry);
+  void set_data_extent_count(Entry& entry, std::optional<uint32_t> count);
+  uint32_t count_data_extents(const Entry& entry) const;
+  // Gives up the growth of the entry's logs if the set has reserved more than it has.
+  void revoke_excess_reservation(Entry& entry);
+  // Protects the snapshots that lack their space, as far as that is free.
+  void grant_growth_reservations();
+  // Precedes the cuts at once, so that no extent gets data in between.
+  Status open_new_logs(const std::vector<Cut>& cuts);
   // The unreserved extents that logs may take beyond their reserves.
   uint64_t count_extents_for_logs() const;
   Task<Result<uint32_t>> allocate_log_extent(uint32_t log_id, bool may_expire);
-  Task<> expire_snapshot(const Entry& requester);
+  // Null if no snapshot may expire (N13).
+  const Entry* choose_victim(const Entry& requester) const;
+  Task<> expire_snapshot(const Entry& entry);
+  std::optional<uint32_t> count_reserve_extents(std::optional<uint64_t> size) const;
+  // `extent_count` includes what a reserve of `reserve_count` extents adds.
+  Status check_reserve_space(uint64_t extent_count, uint64_t reserve_count) const;
   void count_snapshots();
-  std::optional<VolumeLocation> locate_log_block(ExtentOwner owner, uint64_t offset) const;
 
   // `extent` has just left the free ones.
   Task<bool> commit_allocation(uint32_t extent, ExtentOwner owner);

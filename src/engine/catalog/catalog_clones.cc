@@ -36,7 +36,7 @@ Task<Status> Catalog::freeze_volume(std::string name) {
 }
 
 Task<Status> Catalog::clone_volume(std::string template_name, std::vector<std::string> names,
-                                   VolumeAttributes attributes) {
+                                   VolumeAttributes attributes, std::optional<uint64_t> snapshot_reserve) {
   if (names.empty()) co_return absl::InvalidArgumentError("no name is given for the clone");
   std::set<std::string_view> distinct_names;
   for (const std::string& name : names) {
@@ -45,6 +45,7 @@ Task<Status> Catalog::clone_volume(std::string template_name, std::vector<std::s
       co_return make_error(ErrorCode::kInvalidArgument, "volume name {} is given twice", quote_name(name));
   }
   const TimePoint deadline = context_.get_io_deadline();
+  if (snapshot_reserve && !has_snapshots_flag_) ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
   Result<Entry*> entry = find_entry(template_name);
   const uint64_t extent_count = entry.ok() ? count_extents((*entry)->volume.size) * names.size() : 0;
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(names.front(), extent_count, deadline));
@@ -55,7 +56,10 @@ Task<Status> Catalog::clone_volume(std::string template_name, std::vector<std::s
     co_return make_error(ErrorCode::kFailedPrecondition, "volume {} is not a template; use `ecvol volume freeze` first",
                          quote_name(template_name));
   }
-  VolumeEntry prototype{.size = source.size, .attributes = std::move(attributes), .template_id = source.id};
+  VolumeEntry prototype{.size = source.size,
+                        .attributes = std::move(attributes),
+                        .template_id = source.id,
+                        .snapshot_reserve_extent_count = count_reserve_extents(snapshot_reserve)};
   co_return co_await add_volumes(std::move(names), std::move(prototype), deadline);
 }
 

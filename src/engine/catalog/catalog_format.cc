@@ -157,6 +157,9 @@ struct EntryExtension {
     archive.visit_required(4, self.snapshots);
     archive.visit_required(5, self.snapshot_reserve_extent_count);
     archive.visit_required(6, self.rollback);
+    archive.visit_ignorable(7, self.has_zero_reserve);
+    archive.visit_ignorable(8, self.has_data_extent_count, self.data_extent_count);
+    archive.visit_ignorable(9, self.send_reserve_extent_count);
   }
 
   std::vector<StoredAttachment> attachments;  // Those that may write.
@@ -165,18 +168,26 @@ struct EntryExtension {
   SnapshotList snapshots;
   uint32_t snapshot_reserve_extent_count = 0;
   StoredRollback rollback;
+  bool has_zero_reserve = false;
+  bool has_data_extent_count = false;
+  uint32_t data_extent_count = 0;
+  uint32_t send_reserve_extent_count = 0;
 };
 
 void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
   if (entry.attachments.empty() && entry.template_id == 0 && entry.snapshots.entries.empty() &&
-      entry.snapshot_reserve_extent_count == 0) {
+      !entry.snapshot_reserve_extent_count && entry.send_reserve_extent_count == 0) {
     return;
   }
   EntryExtension extension;
   extension.template_id = entry.template_id;
   extension.snapshots = entry.snapshots;
   extension.rollback = entry.rollback;
-  extension.snapshot_reserve_extent_count = entry.snapshot_reserve_extent_count;
+  extension.snapshot_reserve_extent_count = entry.snapshot_reserve_extent_count.value_or(0);
+  extension.has_zero_reserve = entry.snapshot_reserve_extent_count == 0U;
+  extension.has_data_extent_count = entry.data_extent_count && entry.snapshots.find_first_log() != nullptr;
+  if (extension.has_data_extent_count) extension.data_extent_count = entry.data_extent_count.value_or(0);
+  extension.send_reserve_extent_count = entry.send_reserve_extent_count;
   for (const Attachment& attachment : entry.attachments) {
     if (!attachment.is_read_only) extension.attachments.push_back({attachment});
   }
@@ -198,7 +209,10 @@ bool decode_extensions(Decoder& decoder, VolumeTableBlock& entries) {
     entry->template_id = extension.template_id;
     entry->rollback = extension.rollback;
     entry->snapshots = std::move(extension.snapshots);
-    entry->snapshot_reserve_extent_count = extension.snapshot_reserve_extent_count;
+    if (extension.snapshot_reserve_extent_count != 0 || extension.has_zero_reserve)
+      entry->snapshot_reserve_extent_count = extension.snapshot_reserve_extent_count;
+    if (extension.has_data_extent_count) entry->data_extent_count = extension.data_extent_count;
+    entry->send_reserve_extent_count = extension.send_reserve_extent_count;
     for (const Attachment& attachment : extension.attachments) {
       if (attachment.id.empty() || (!attachment.is_active() && attachment.state != AttachmentState::kRevoked))
         return false;

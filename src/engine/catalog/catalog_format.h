@@ -43,13 +43,14 @@ struct VolumeEntry {
   AttachmentList attachments{};
   uint32_t template_id = 0;  // Positive for a clone.
   SnapshotList snapshots{};
-  uint32_t snapshot_reserve_extent_count = 0;
+  // The operator's consent to the expiry of snapshots beyond it.
+  std::optional<uint32_t> snapshot_reserve_extent_count{};
   StoredRollback rollback{};
+  // The extents that have had data at the last cut. Unset if the set has reserved no space for their copies.
+  std::optional<uint32_t> data_extent_count{};
+  uint32_t send_reserve_extent_count = 0;  // The logs need at most these until a send has ended.
 
   bool is_rolling_back() const { return rollback.snapshot_id != 0; }
-  uint32_t count_reserve_extents() const {
-    return std::max(snapshot_reserve_extent_count, rollback.reserve_extent_count);
-  }
   bool is_template() const { return attributes.contains(kTemplateAttribute); }
 };
 

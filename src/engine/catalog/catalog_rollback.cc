@@ -47,7 +47,6 @@ Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, bool acc
 
   const TimePoint deadline = context_.get_io_deadline();
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
-  uint64_t added_count = 0;
   for (size_t index = 0; index < volumes.size(); ++index) {
     const Result<Entry*> found = find_entry(get_identity(volumes[index]));
     if (!found.ok()) co_return found.status();
@@ -59,13 +58,12 @@ Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, bool acc
       co_return make_error(ErrorCode::kFailedPrecondition, "volume {} was used during the preparation of its rollback",
                            quote_name(entry.volume.name));
     }
-    const auto reserve_count = static_cast<uint32_t>(entry.count_log_extents() + extent_counts[index]);
-    const StoredRollback rollback{volumes[index].rollback.snapshot_id, reserve_count};
-    volumes[index] = entry.volume;
-    volumes[index].rollback = rollback;
-    added_count += reserve_count - std::min<uint64_t>(reserve_count, entry.snapshot_reservation);
+    const uint32_t snapshot_id = volumes[index].rollback.snapshot_id;
+    VolumeEntry& volume = volumes[index] = entry.volume;
+    volume.send_reserve_extent_count = 0;
+    volume.rollback = {snapshot_id, count_rollback_reserve(layout_, volume, entry.logs, extent_counts[index])};
   }
-  if (added_count > count_extents_for_logs()) {
+  if (const uint64_t added_count = count_added_extents(volumes); added_count > count_extents_for_logs()) {
     co_return make_error(ErrorCode::kResourceExhausted,
                          "no space for the rollback: the later snapshots need {} more, and {} are free",
                          format_size(added_count * layout_.get_extent_size()),

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/archive.h"
-#include "base/units.h"
 #include "engine/catalog/catalog.h"
 #include "engine/catalog/handle_request.h"
 #include "engine/catalog/volume_name.h"
@@ -103,10 +102,11 @@ std::vector<SnapshotInfo> Catalog::describe_snapshots(const Entry& entry) const 
                            .is_expired = snapshot.state == SnapshotState::kExpired,
                            .is_bookmark = snapshot.state == SnapshotState::kBookmark,
                            .origin = snapshot.origin,
-                           .creator = snapshot.creator});
+                           .creator = snapshot.creator,
+                           .group_size = snapshot.group_size});
     }
-    const auto log = entry.extents_by_log.find(snapshot.id);
-    if (log != entry.extents_by_log.end() && !snapshots.empty() && !snapshots.back().is_expired)
+    const auto log = entry.logs.extents_by_log.find(snapshot.id);
+    if (log != entry.logs.extents_by_log.end() && !snapshots.empty() && !snapshots.back().is_expired)
       snapshots.back().log_bytes += log->second.size() * layout_.get_extent_size();
   }
   return snapshots;
@@ -193,8 +193,9 @@ Task<Status> Catalog::name_received_snapshot(std::string volume_name, uint64_t n
   entries.back().name = std::move(name);
   entries.back().origin = origin;
   entries.back().creator = creator;
+  volume.send_reserve_extent_count = 0;
   ECVOL_CO_RETURN_IF_ERROR(check_snapshot_list(volume));
-  ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
+  ECVOL_CO_RETURN_IF_ERROR(check_entry_change(volume));
   co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
 }
 
@@ -238,8 +239,8 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
       .id = store_.get_last_volume_id(), .name = name, .unix_seconds = unix_seconds, .creator = creator};
   if (volumes.size() >= ExtentOwner::kUnknown - snapshot.id)
     return absl::ResourceExhaustedError("the set has used up its ids for volumes and snapshots");
+  snapshot.group_size = volumes.size() > 1 ? volumes.size() : 0;
   snapshot.group_id = volumes.size() > 1 ? snapshot.id + 1 : 0;
-  uint64_t extent_count = 0;
   size_t table_size = 0;
   for (const auto& [id, entry] : entries_) table_size += encode_value(entry.volume.snapshots).size();
   for (VolumeEntry& volume : volumes) {
@@ -252,17 +253,19 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
     Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&snapshot.random_value), sizeof(uint32_t)});
     const size_t old_size = encode_value(list).size();
     list.epoch = journal_space_.get_region_state().get_snapshot_epoch(volume.id);
+    // A snapshot that may expire is not refused for the space that older ones lack.
+    const Entry& entry = entries_.at(volume.id);
+    const std::optional<uint32_t> old_count = get_data_extent_count(volume, entry.logs);
+    const auto protects = [&](const SnapshotEntry& other) { return is_protected(volume, other); };
+    if (old_count || protects(snapshot) || std::ranges::none_of(list.entries, protects)) {
+      volume.data_extent_count =
+          std::max(count_data_extents(entry), list.find_first_log() != nullptr ? old_count.value_or(0) : 0);
+    }
     list.entries.push_back(snapshot);
     ECVOL_RETURN_IF_ERROR(check_snapshot_list(volume));
     table_size += encode_value(list).size() - old_size;
-    if (!entries_.at(volume.id).has_unused_reserve()) ++extent_count;
   }
-  if (extent_count > count_extents_for_logs()) {
-    return make_error(ErrorCode::kResourceExhausted,
-                      "no space for snapshot {}: it needs {} at first, and {} are free; delete snapshots or volumes",
-                      quote_name(name), format_size(extent_count * layout_.get_extent_size()),
-                      format_size(count_extents_for_logs() * layout_.get_extent_size()));
-  }
+  ECVOL_RETURN_IF_ERROR(check_snapshot_space(count_added_extents(volumes), "snapshot " + quote_name(name)));
   // The other half is for the attachments, without which no guest starts.
   if (table_size > (layout_.get_extent_map_block() - 1) * kCatalogBodySize / 2 || !store_.can_store_volumes(volumes)) {
     return make_error(ErrorCode::kResourceExhausted,
@@ -277,7 +280,8 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
 Task<Status> Catalog::run_creation(std::vector<VolumeEntry> volumes, TimePoint deadline) {
   std::vector<Cut> cuts;
   for (const VolumeEntry& volume : volumes) {
-    cuts.push_back({volume.id, volume.snapshots.entries.back().id, entries_.at(volume.id).state});
+    cuts.push_back({volume.id, volume.snapshots.entries.back().id, entries_.at(volume.id).state,
+                    entries_.at(volume.id).volume.data_extent_count});
     creating_volume_ids_.insert(volume.id);
   }
   const absl::Cleanup creation_end = [&] {
@@ -312,7 +316,8 @@ Task<Status> Catalog::cut_volumes(std::vector<Cut>& cuts, TimePoint deadline) {
   preparations.reserve(cuts.size());
   for (const Cut& cut : cuts)
     preparations.push_back(run_on(cut.state->get_executor(), cut.state->prepare_cut(trim_deadline)));
-  const Status status = co_await run_all_checked(std::move(preparations));
+  Status status = co_await run_all_checked(std::move(preparations));
+  if (status.ok()) status = open_new_logs(cuts);
   if (status.ok())
     co_await call_for_volumes(cuts, [](const Cut& cut) { cut.state->cut_volume(cut.log_id, cut.first_extent); });
   co_await call_for_volumes(cuts, [](const Cut& cut) { cut.state->end_cut(); });
@@ -330,6 +335,7 @@ Task<Status> Catalog::finish_creation(const std::vector<Cut>& cuts, Status cut_s
       status.Update(absl::NotFoundError("a volume was deleted during the creation of its snapshot"));
     if (entry != entries_.end() && entry->second.volume.snapshots.is_pending(cut.log_id)) {
       volumes.push_back(entry->second.volume);
+      if (!cut_status.ok()) volumes.back().data_extent_count = cut.old_data_extent_count;
     } else {
       status.Update(absl::ResourceExhaustedError("the set became full during the creation of the snapshot"));
     }

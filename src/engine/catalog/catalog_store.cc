@@ -87,7 +87,6 @@ std::vector<uint64_t> CatalogStore::remove_from_table(uint32_t volume_id) {
   if (node.empty()) return {};
   const size_t table_index = node.mapped();
   std::erase_if(table_[table_index], [&](const VolumeEntry& entry) { return entry.id == volume_id; });
-  remaining_sizes_[table_index] = get_remaining_size(table_[table_index]);
   return {1 + table_index};
 }
 
@@ -143,8 +142,13 @@ std::vector<uint64_t> CatalogStore::move_to_table_block(VolumeEntry entry, size_
   if (std::exchange(is_header_changed_, false)) indexes.push_back(0);
   table_indexes_[entry.id] = table_index;
   table_[table_index].push_back(std::move(entry));
-  remaining_sizes_[table_index] = get_remaining_size(table_[table_index]);
   return indexes;
+}
+
+void CatalogStore::update_remaining_sizes(const std::vector<uint64_t>& indexes) {
+  for (const uint64_t index : indexes) {
+    if (index != 0) remaining_sizes_[index - 1] = get_remaining_size(table_[index - 1]);
+  }
 }
 
 Task<bool> CatalogStore::store_volumes(std::vector<VolumeEntry> entries) {
@@ -155,13 +159,16 @@ Task<bool> CatalogStore::store_volumes(std::vector<VolumeEntry> entries) {
     std::ranges::copy(move_to_table_block(copy_trim_into(std::move(entries[index])), table_indexes[index]),
                       std::inserter(indexes, indexes.end()));
   }
-  co_return co_await store_blocks(std::vector(indexes.begin(), indexes.end()));
+  std::vector changed_indexes(indexes.begin(), indexes.end());
+  update_remaining_sizes(changed_indexes);
+  co_return co_await store_blocks(std::move(changed_indexes));
 }
 
 Task<bool> CatalogStore::store_entry(VolumeEntry entry, size_t reserve_size) {
   const std::optional<size_t> table_index = choose_table_block(entry, reserve_size);
   ECVOL_CHECK(table_index.has_value());
   std::vector<uint64_t> indexes = move_to_table_block(std::move(entry), *table_index);
+  update_remaining_sizes(indexes);
   // One copy of the row may be unreadable, and the destage of a full row reads nothing.
   if (!damage_.empty()) co_return co_await store_row(layout_.locate_block(1 + *table_index).row);
   co_return co_await store_blocks(std::move(indexes));
@@ -169,6 +176,7 @@ Task<bool> CatalogStore::store_entry(VolumeEntry entry, size_t reserve_size) {
 
 Task<bool> CatalogStore::erase_volume(uint32_t volume_id) {
   std::vector<uint64_t> indexes = remove_from_table(volume_id);
+  update_remaining_sizes(indexes);
   if (std::exchange(is_header_changed_, false)) indexes.push_back(0);
   co_return co_await store_blocks(std::move(indexes));
 }

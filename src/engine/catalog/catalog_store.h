@@ -118,6 +118,8 @@ class CatalogStore {
   std::vector<size_t> choose_table_blocks(const std::vector<VolumeEntry>& new_entries) const;
   // Returns the block indexes that have changed.
   std::vector<uint64_t> remove_from_table(uint32_t volume_id);
+  // Follows each of those two.
+  void update_remaining_sizes(const std::vector<uint64_t>& indexes);
   Block encode_block(uint64_t index);
   Task<bool> store_blocks(std::vector<uint64_t> indexes);
 

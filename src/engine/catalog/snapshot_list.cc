@@ -37,6 +37,11 @@ std::string SnapshotList::find_available_name(uint32_t id) const {
   return entry != entries.end() && entry->state == SnapshotState::kAvailable ? entry->name : "";
 }
 
+const SnapshotEntry* SnapshotList::find_first_log() const {
+  const auto entry = std::ranges::find_if(entries, has_log);
+  return entry != entries.end() ? &*entry : nullptr;
+}
+
 size_t SnapshotList::count_entries(SnapshotState state) const {
   return std::ranges::count(entries, state, &SnapshotEntry::state);
 }
@@ -47,8 +52,7 @@ UndoLogIds SnapshotList::list_log_ids() const {
     if (has_log(entry)) ids.listed.push_back(entry.id);
     if (entry.state == SnapshotState::kAvailable) ids.readable.push_back(entry.id);
     if (entry.state == SnapshotState::kHidden) ids.hidden.push_back(entry.id);
-    if (entry.state == SnapshotState::kAvailable || entry.state == SnapshotState::kPending)
-      ids.first_content_id = std::min(ids.first_content_id, entry.id);
+    if (entry.has_content()) ids.first_content_id = std::min(ids.first_content_id, entry.id);
   }
   return ids;
 }

@@ -23,6 +23,7 @@ enum class SnapshotState : uint8_t {
 struct SnapshotEntry {
   bool operator==(const SnapshotEntry&) const = default;
   bool is_listed() const { return state != SnapshotState::kPending && state != SnapshotState::kHidden; }
+  bool has_content() const { return state == SnapshotState::kPending || state == SnapshotState::kAvailable; }
   // Unlike `id`, it differs from that of a snapshot that an older copy of the set has created.
   uint64_t get_nonce() const { return uint64_t{random_value} << 32 | id; }
   static void visit_tagged_fields(auto& self, auto& archive) {
@@ -30,6 +31,8 @@ struct SnapshotEntry {
     archive.visit_required(2, self.name, self.random_value, self.unix_seconds, self.block_count, self.group_id);
     archive.visit_required(3, self.origin);
     archive.visit_ignorable(4, self.creator);
+    archive.visit_ignorable(5, self.group_size);
+    archive.visit_ignorable(6, self.merge_start_extent_count);
   }
 
   uint32_t id = 0;  // The owner of its log's extents. Volumes and snapshots share one sequence of ids.
@@ -41,6 +44,9 @@ struct SnapshotEntry {
   uint32_t group_id = 0;
   uint64_t origin = 0;
   uint32_t creator = 0;
+  uint32_t group_size = 0;
+  // Of a hidden entry: the extents that the log before it had when a compaction began to add its keys, or 0.
+  uint32_t merge_start_extent_count = 0;
 };
 
 // A rollback in progress (N14).
@@ -67,6 +73,8 @@ struct SnapshotList {
   }
   // Empty unless the snapshot `id` is available.
   std::string find_available_name(uint32_t id) const;
+  // The oldest entry that has a log, or null.
+  const SnapshotEntry* find_first_log() const;
   size_t count_entries(SnapshotState state) const;
   UndoLogIds list_log_ids() const;
   // Whether the last entry is `id`, and pending.

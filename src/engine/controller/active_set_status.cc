@@ -134,6 +134,8 @@ SetStatus ActiveSet::get_status() const {
     status.template_count = catalog_->get_totals().template_count;
     status.clone_count = catalog_->get_totals().clone_count;
     status.snapshot_count = catalog_->get_totals().snapshot_count;
+    status.unprotected_volume_count = catalog_->get_totals().unprotected_volume_count;
+    status.snapshot_space_bytes = catalog_->get_totals().snapshot_space_bytes;
     status.expired_snapshot_count = catalog_->get_totals().expired_snapshot_count;
     status.snapshot_bytes = catalog_->get_totals().snapshot_bytes;
   } else {

@@ -478,9 +478,10 @@ Task<Result<std::vector<std::string>>> Controller::list_former_name_holders(std:
   });
 }
 
-Task<Status> Controller::create_volume(std::string name, uint64_t size, VolumeAttributes attributes) {
+Task<Status> Controller::create_volume(std::string name, uint64_t size, VolumeAttributes attributes,
+                                       std::optional<uint64_t> snapshot_reserve) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
-    return active->get_catalog().create_volume(name, size, attributes);
+    return active->get_catalog().create_volume(name, size, attributes, snapshot_reserve);
   });
 }
 
@@ -521,9 +522,9 @@ Task<Status> Controller::freeze_volume(std::string name) {
 }
 
 Task<Status> Controller::clone_volume(std::string template_name, std::vector<std::string> names,
-                                      VolumeAttributes attributes) {
+                                      VolumeAttributes attributes, std::optional<uint64_t> snapshot_reserve) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
-    return active->get_catalog().clone_volume(template_name, names, attributes);
+    return active->get_catalog().clone_volume(template_name, names, attributes, snapshot_reserve);
   });
 }
 
@@ -574,10 +575,23 @@ Task<Result<std::shared_ptr<Volume>>> Controller::open_snapshot(std::string volu
   });
 }
 
-Task<Status> Controller::set_snapshot_reserve(std::string volume_name, uint64_t size) {
+Task<Status> Controller::set_snapshot_reserve(std::string volume_name, std::optional<uint64_t> size) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
     return active->get_catalog().set_snapshot_reserve(volume_name, size);
   });
+}
+
+Task<Result<uint64_t>> Controller::reserve_send_space(std::string volume_name, uint64_t saved_block_count) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
+    return active->get_catalog().reserve_send_space(volume_name, saved_block_count);
+  });
+}
+
+Task<Status> Controller::release_send_space(std::string volume_name) {
+  Task<Result<uint64_t>> release = implementation_->run_operation(
+      Implementation::Requirement::kLease,
+      [=](const ActivePointer& active) { return active->get_catalog().reserve_send_space(volume_name, std::nullopt); });
+  co_return (co_await std::move(release)).status();
 }
 
 Task<Status> Controller::replace_disk(uint32_t index, std::string address, ReplaceOptions options) {

@@ -67,7 +67,8 @@ class Controller {
   // For a name that no volume has (V6). The result is kAnyNameHolder if the catalog has lost the list.
   Task<Result<std::vector<std::string>>> list_former_name_holders(std::string name);
   // A name has 1 to 128 letters, digits, '.', '_' and '-'. A size is a positive multiple of 4 KiB.
-  Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes = {});
+  Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes = {},
+                             std::optional<uint64_t> snapshot_reserve = std::nullopt);
   // Open handles stay usable.
   Task<Status> rename_volume(std::string name, std::string new_name);
   // Calls `editor` on the control thread, between other changes of volumes, and commits the attributes that it leaves.
@@ -81,8 +82,8 @@ class Controller {
   // attached. Succeeds for a template.
   Task<Status> freeze_volume(std::string name);
   // Creates all of the clones or none. Each has the template's content, and reserves its size.
-  Task<Status> clone_volume(std::string template_name, std::vector<std::string> names,
-                            VolumeAttributes attributes = {});
+  Task<Status> clone_volume(std::string template_name, std::vector<std::string> names, VolumeAttributes attributes = {},
+                            std::optional<uint64_t> snapshot_reserve = std::nullopt);
   // Copies blocks of a clone's template for a quarter of the I/O timeout, and returns the bytes that remain for further
   // calls. With 0, the volume has no template. Tenants keep using it meanwhile.
   Task<Result<uint64_t>> flatten_volume(std::string name);
@@ -107,8 +108,14 @@ class Controller {
   // A read-only handle, which does not count in the volume's `open_count`. Its identity is "<volume's>/<name>@<nonce>".
   // Fails with kNotFound if the snapshot is missing or expired, or if `nonce` is neither 0 nor the snapshot's.
   Task<Result<std::shared_ptr<Volume>>> open_snapshot(std::string volume_name, std::string name, uint64_t nonce = 0);
-  // Sets `size` aside for the volume's snapshots, rounded up to whole extents.
-  Task<Status> set_snapshot_reserve(std::string volume_name, uint64_t size);
+  // Sets `size` aside for the volume's snapshots, rounded up to whole extents, and lets them expire beyond it. Without
+  // a size, the volume reserves all that they may need.
+  Task<Status> set_snapshot_reserve(std::string volume_name, std::optional<uint64_t> size);
+  // Durably reserves the space for the old content of `saved_block_count` blocks, and for the next snapshot's first
+  // extent, in place of an earlier such reservation. Returns 0, or the missing bytes after no change. The reservation
+  // also ends with name_received_snapshot(), a rollback, and the removal of kReceivedAttribute.
+  Task<Result<uint64_t>> reserve_send_space(std::string volume_name, uint64_t saved_block_count);
+  Task<Status> release_send_space(std::string volume_name);
   // Gives up the damaged parts of the catalog. Extents whose volume's entry is lost become volumes "recovered-ID".
   Task<Status> restore_catalog();
 

@@ -161,7 +161,9 @@ struct SetStatus {
   uint64_t clone_count = 0;
   uint64_t snapshot_count = 0;  // Without the expired ones.
   uint64_t expired_snapshot_count = 0;
-  uint64_t snapshot_bytes = 0;  // The extents of all undo logs.
+  uint64_t unprotected_volume_count = 0;  // The set lacks the space that would keep their snapshots from expiring.
+  uint64_t snapshot_bytes = 0;            // The extents of all undo logs.
+  uint64_t snapshot_space_bytes = 0;      // Those, and all that is reserved for them.
   uint64_t destage_backlog_bytes = 0;
   uint64_t undestageable_bytes = 0;  // The part of the backlog that waits for damaged rows.
   uint64_t bad_block_count = 0;

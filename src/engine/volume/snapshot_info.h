@@ -31,6 +31,7 @@ struct SnapshotInfo {
   bool is_bookmark = false;  // It has no content, and is the start of the changes up to later snapshots.
   uint64_t origin = 0;       // Positive for the verified copy of a snapshot, which it identifies.
   uint32_t creator = kUnknownCreator;
+  uint32_t group_size = 0;  // The volumes of its group at the creation. 0 without a group, and for release 5.0.0.
 };
 
 struct RollbackOptions {

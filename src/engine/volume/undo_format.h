@@ -44,6 +44,17 @@ inline uint64_t count_undo_extents(const Layout& layout, uint64_t count) {
   return divide_rounding_up(count, block_count - divide_rounding_up(block_count, kUndoKeysPerBlock + 1));
 }
 
+// The space of `key_count` keys of which `copy_count` have a copy, in units of a key.
+inline uint64_t get_undo_weight(uint64_t key_count, uint64_t copy_count) {
+  return key_count + copy_count * kUndoKeysPerBlock;
+}
+
+// The extents that suffice for keys of that weight in any order. A log leaves less than one block of an extent unused,
+// or exactly one if its last key block is full.
+inline uint64_t count_extents_for_weight(const Layout& layout, uint64_t weight) {
+  return divide_rounding_up(weight, (layout.get_extent_block_count() - 1) * kUndoKeysPerBlock);
+}
+
 // Slots fill one row after another, so that their destage reads nothing.
 inline uint64_t get_slot_address(const Layout& layout, uint32_t extent, uint64_t slot) {
   return layout.get_address({extent * layout.get_extent_row_count() + slot / layout.data_count,

@@ -38,8 +38,11 @@ struct VolumeInfo {
   uint32_t clone_count = 0;
   std::vector<SnapshotInfo> snapshots;  // Oldest first.
   uint64_t snapshot_bytes = 0;          // The extents of their undo logs.
-  uint64_t snapshot_reserve_bytes = 0;  // No snapshot expires while `snapshot_bytes` need not exceed it.
-  std::string rollback_name;            // The snapshot of an unfinished rollback, during which the volume is closed.
+  uint64_t snapshot_space_bytes = 0;    // Those, and all that is reserved for them.
+  uint64_t snapshot_reserve_bytes = 0;
+  bool has_snapshot_reserve = false;       // Snapshots may expire if `snapshot_bytes` have to exceed the reserve.
+  bool has_unprotected_snapshots = false;  // The set lacks the space that would keep them from expiring.
+  std::string rollback_name;               // The snapshot of an unfinished rollback, during which the volume is closed.
 };
 
 // Changes the `attributes` or the `attachments` of its argument or removes holders from its two lists, or returns the

@@ -1,0 +1,188 @@
+// A snapshot expires only with the operator's consent, and fails no write of a tenant (N13).
+#include "engine/volume/received_volume.h"
+#include "simulator/snapshot_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+constexpr uint64_t kExtentSize = SnapshotSet::kExtentSize;
+constexpr uint32_t kJobCreator = 7;
+
+class SnapshotReservationTest : public testing::Test {
+ protected:
+  Status create_snapshot(const std::string& name, uint32_t creator = kOperatorCreator) {
+    return set_.call(set_.get_controller().create_snapshots(name, {volume_.name}, 1, creator));
+  }
+  Status set_reserve(std::optional<uint64_t> size) {
+    return set_.call(set_.get_controller().set_snapshot_reserve(volume_.name, size));
+  }
+  Status set_received(bool is_received) {
+    return set_.call(set_.get_controller().update_volume_attributes(volume_.name, [=](VolumeInfo& info) {
+      info.attributes.erase(kReceivedAttribute);
+      if (is_received) info.attributes[kReceivedAttribute] = kReceivedBackupValue;
+      return Status();
+    }));
+  }
+  VolumeModel& receive_backup(const std::string& name) {
+    VolumeModel& snapshot = set_.create_snapshot(volume_, name);
+    const uint64_t nonce = set_.get_info(volume_).snapshots.back().nonce;
+    set_.require_ok(set_.call(
+        set_.get_controller().name_received_snapshot(volume_.name, nonce, name + ".new", nonce, kJobCreator)));
+    set_.require_ok(
+        set_.call(set_.get_controller().name_received_snapshot(volume_.name, nonce, name, nonce, kJobCreator)));
+    return snapshot;
+  }
+  VolumeModel& leave_free_extents(uint64_t extent_count) {
+    set_.wait_until_freed();
+    VolumeModel& filler = set_.create_volume("filler", set_.get_status().free_bytes - extent_count * kExtentSize);
+    set_.fill_volume(filler);
+    return filler;
+  }
+  void expect_no_expiry() {
+    EXPECT_EQ(set_.get_status().expired_snapshot_count, 0);
+    EXPECT_EQ(set_.get_status().unprotected_volume_count, 0);
+    set_.verify_set();
+  }
+
+  SnapshotSet set_;
+  VolumeModel& volume_ = set_.volume;
+};
+
+TEST_F(SnapshotReservationTest, SnapshotsSurviveOverwritesAndTrimsInAFullSet) {
+  set_.create_snapshot(volume_, "old");
+  set_.fill_volume(volume_);
+  set_.create_snapshot(volume_, "new");
+  leave_free_extents(0);
+  set_.require_ok(set_.write_blocks(volume_, 7, 40));
+  set_.restart_controller();
+  set_.require_ok(set_.send_request(volume_, {RequestType::kWriteZeroes, 0, volume_.size}));
+  set_.fill_volume(volume_);
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, CreationIsRefusedWithoutSpaceForAnOverwrite) {
+  leave_free_extents(6);
+  expect_error(create_snapshot("s"), ErrorCode::kResourceExhausted, "needs 448.00 KiB more, and 384.00 KiB are free");
+  EXPECT_EQ(set_.get_status().free_bytes, 6 * kExtentSize);
+  set_.require_ok(set_reserve(0));
+  set_.restart_controller();
+  set_.create_snapshot(volume_, "s");
+  expect_error(set_reserve(std::nullopt), ErrorCode::kResourceExhausted, "no space");
+  EXPECT_TRUE(set_.get_info(volume_).has_snapshot_reserve);
+}
+
+TEST_F(SnapshotReservationTest, OnlyExtentsWithDataAtTheCutAreReserved) {
+  VolumeModel& sparse = set_.create_volume("sparse", 20 * kExtentSize);
+  set_.require_ok(set_.write_blocks(sparse, 0, SnapshotSet::kExtentBlockCount));
+  set_.create_snapshot(sparse, "s");
+  EXPECT_EQ(set_.get_info(sparse).snapshot_space_bytes, 2 * kExtentSize);
+  leave_free_extents(0);
+  set_.fill_volume(sparse);
+  set_.restart_controller();
+  set_.fill_volume(sparse);
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, CloneReservesItsTemplatesExtents) {
+  set_.require_ok(set_.freeze_volume(volume_));
+  VolumeModel& clone = set_.clone_volume(volume_, "clone");
+  set_.create_snapshots("s", {&volume_, &clone});
+  EXPECT_EQ(set_.get_info(volume_).snapshot_space_bytes, kExtentSize);
+  leave_free_extents(0);
+  set_.fill_volume(clone);
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, ExtentsAllocatedDuringTheCreationAreReservedOrRefuseIt) {
+  VolumeModel& sparse = set_.create_volume("sparse", 4 * kExtentSize);
+  set_.require_ok(set_.delete_snapshot(set_.create_snapshot(sparse, "first")));
+  leave_free_extents(1);
+  set_.delay_checkpoints(20ms);
+  const SnapshotSet::PendingStatus creation =
+      set_.start_operation(set_.get_controller().create_snapshots("s", {"sparse"}, 1));
+  set_.run_for(5ms);
+  set_.require_ok(set_.write_blocks(sparse, 0, 3 * SnapshotSet::kExtentBlockCount));
+  expect_error(set_.wait_for_status(creation), ErrorCode::kResourceExhausted, "no space");
+  set_.wait_until_freed();
+  EXPECT_EQ(set_.get_status().free_bytes, kExtentSize);
+}
+
+TEST_F(SnapshotReservationTest, RollbackNeedsNoFurtherSpace) {
+  VolumeModel& snapshot = set_.create_snapshot(volume_, "old");
+  set_.fill_volume(volume_);
+  set_.create_snapshot(volume_, "new");
+  set_.require_ok(set_.write_blocks(volume_, 0, 17));
+  leave_free_extents(0);
+  set_.get_node().open_volumes.erase(volume_.name);
+  Result<uint64_t> remaining_size = 1;
+  while (remaining_size.value_or(0) != 0)
+    remaining_size = set_.call(set_.get_controller().roll_back_volumes("old", {volume_.name}));
+  set_.require_ok(remaining_size.status());
+  volume_.first_write_after_rollback = volume_.history.roll_back(snapshot.history);
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, TemporarySnapshotOfABackupReservesNothingAndExpires) {
+  leave_free_extents(1);
+  set_.require_ok(create_snapshot("nightly", kJobCreator));
+  set_.fill_volume(volume_);
+  EXPECT_TRUE(set_.get_info(volume_).snapshots.at(0).is_expired);
+}
+
+TEST_F(SnapshotReservationTest, OnlyTheTemporarySnapshotBeforeAProtectedOneExpires) {
+  VolumeModel& other = set_.create_volume("other", SnapshotSet::kVolumeSize);
+  set_.fill_volume(other);
+  set_.require_ok(set_.call(set_.get_controller().create_snapshots("nightly", {"other", "volume"}, 1, kJobCreator)));
+  set_.fill_volume(volume_);
+  VolumeModel& snapshot = set_.create_snapshot(volume_, "s");
+  leave_free_extents(0);
+  set_.fill_volume(other);
+  set_.fill_volume(volume_);
+  EXPECT_TRUE(set_.get_info(volume_).snapshots.at(0).is_expired);
+  set_.require_ok(set_.read_blocks(snapshot, 0, 16));
+  set_.verify_set();
+}
+
+TEST_F(SnapshotReservationTest, BackupNeedsOnlyTheSpaceOfItsSendAndNeverExpires) {
+  set_.require_ok(set_reserve(0));
+  set_.require_ok(set_received(true));
+  receive_backup("first");
+  leave_free_extents(4);
+  const auto reserve_send_space = [&](uint64_t block_count) {
+    return set_.call(set_.get_controller().reserve_send_space(volume_.name, block_count)).value();
+  };
+  EXPECT_GT(reserve_send_space(96), 0);
+  EXPECT_EQ(set_.get_status().free_bytes, 4 * kExtentSize);
+  ASSERT_EQ(reserve_send_space(45), 0);
+  set_.restart_controller();
+  if (const uint64_t size = set_.get_status().free_bytes; size != 0) set_.create_volume("rest", size);
+  set_.require_ok(set_.write_blocks(volume_, 0, 45));
+  receive_backup("second");
+  expect_error(set_received(false), ErrorCode::kResourceExhausted, "no space");
+  set_.get_cluster().suspend_reply_bound_until(kNoDeadline);
+  EXPECT_FALSE(set_.write_blocks(volume_, 0, 64).ok());
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, BackupIsProtectedDespiteAReserveOnceAGuestUsesItsVolume) {
+  set_.require_ok(set_reserve(kExtentSize));
+  set_.require_ok(set_received(true));
+  receive_backup("first");
+  set_.require_ok(set_received(false));
+  leave_free_extents(0);
+  set_.fill_volume(volume_);
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, NewVolumeTakesItsReserveAtOnce) {
+  const uint64_t free_bytes = set_.get_status().free_bytes;
+  expect_error(set_.call(set_.get_controller().create_volume("db", kExtentSize, {}, free_bytes)),
+               ErrorCode::kResourceExhausted, "snapshot reserve");
+  set_.require_ok(set_.call(set_.get_controller().create_volume("db", kExtentSize, {}, 3 * kExtentSize)));
+  EXPECT_EQ(set_.get_status().free_bytes, free_bytes - 4 * kExtentSize);
+  set_.restart_controller();
+  EXPECT_EQ(set_.get_status().free_bytes, free_bytes - 4 * kExtentSize);
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
