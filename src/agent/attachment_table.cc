@@ -101,7 +101,7 @@ Attachment& AttachmentTable::add_entry(const nbd::AttachmentEntry& entry, bool i
   const std::string export_id = entry.is_read_only ? std::string(nbd::kReadOnlyAttachmentId) : entry.id;
   Attachment attachment{.entry = entry,
                         .volume = std::make_shared<ForwardedVolume>(controllers_, entry.volume, export_id),
-                        .use = AttachmentUse(is_stored && is_guest(), is_new_entry || !is_stored)};
+                        .use = AttachmentUse(is_new_entry || !is_stored)};
   return attachments_.emplace(key, std::move(attachment)).first->second;
 }
 

@@ -9,30 +9,44 @@
 
 namespace ecvol::agent {
 
-// A guest that loses its connection reconnects at its next request, unless it has sent NBD_CMD_DISC. Other programs
-// need not send that: fio's parent process does not.
-inline bool may_reconnect(bool is_guest, bool has_disconnect_command) {
-  return is_guest && !has_disconnect_command;
-}
+// What one connection of the client process has done.
+struct ConnectionUse {
+  // A guest reconnects at its next request, unless it has sent NBD_CMD_DISC. Other programs need not send that: fio's
+  // parent process does not.
+  bool is_lost() const { return is_guest && is_closed && !has_disconnect_command; }
+  // A reconnection has a request to repeat, and a short connection beside it, as that of `grow`, changes nothing.
+  bool could_be_reconnection() const { return has_written || (is_read_only && has_sent_request); }
+
+  bool is_guest = false;
+  bool is_read_only = false;
+  bool has_sent_request = false;
+  bool has_written = false;
+  bool is_closed = false;
+  bool has_disconnect_command = false;
+};
 
 // Why an attachment exists. It ends when no reason is left.
 class AttachmentUse {
  public:
-  // An entry that is not new belongs to a connection that any process may have lost with its worker.
-  AttachmentUse(bool is_guest, bool is_new_entry) : is_guest_(is_guest), is_kept_(!is_new_entry) {}
+  // An entry that is not new belongs to a connection that the process has lost with its worker.
+  explicit AttachmentUse(bool is_new_entry) : has_lost_connection_(!is_new_entry) {}
 
   void add_handle() { ++handle_count_; }
-  void record_close(bool has_disconnect_command) { is_kept_ = may_reconnect(is_guest_, has_disconnect_command); }
+  // `follows_loss` is has_lost_connection() at the connection's handshake.
+  void record_close(const ConnectionUse& connection, bool follows_loss) {
+    if (follows_loss && connection.could_be_reconnection()) has_lost_connection_ = false;
+    has_lost_connection_ |= connection.is_lost();
+  }
   void remove_handle() {
     ECVOL_CHECK(handle_count_ > 0);
     --handle_count_;
   }
   bool has_handle() const { return handle_count_ > 0; }
-  bool is_needed(bool has_process_ended) const { return has_handle() || (is_kept_ && !has_process_ended); }
+  bool has_lost_connection() const { return has_lost_connection_; }
+  bool is_needed(bool has_process_ended) const { return has_handle() || (has_lost_connection_ && !has_process_ended); }
 
  private:
-  bool is_guest_;
-  bool is_kept_;
+  bool has_lost_connection_;
   size_t handle_count_ = 0;
 };
 

@@ -40,7 +40,7 @@ std::string get_set_uuid(const std::string& export_name);
 
 // Each call tries the controllers until one answers. Errors:
 //   kNotFound, kPermissionDenied  the answer of the set's active controller
-//   kUnauthenticated              TLS failed with every controller
+//   kUnauthenticated              TLS failed with every controller, or it is too old
 //   kDeadlineExceeded             no answer before the deadline or the cancellation; the outcome is unknown
 class Controllers {
  public:
@@ -48,6 +48,7 @@ class Controllers {
       : source_(std::move(source)), configuration_(std::move(configuration)) {}
 
   const Configuration& get_configuration() const { return configuration_; }
+  const std::string& get_socket_path() const { return source_.socket_path; }
   bool has_fleet() const { return !configuration_.sets.contains(""); }
   std::vector<std::string> list_set_names();
 

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "agent/boot_history.h"
 #include "agent/client_process.h"
 #include "agent/set_memory.h"
 #include "agent/sweep.h"
@@ -138,6 +139,9 @@ Task<Status> run_listener(ListenerOptions options, Configuration configuration) 
   Result<FileDescriptor> directory = open_private_directory(get_worker_directory(options.source.socket_path));
   ECVOL_CO_RETURN_IF_ERROR(directory.status());
   ECVOL_CO_RETURN_IF_ERROR(open_private_directory(get_set_directory(options.source.socket_path)).status());
+  if (const Status status = record_boot(options.source.socket_path, read_boot_id()); !status.ok())
+    spdlog::warn("after a crash of this host, its attachments will need `ecvol volume detach`: {}",
+                 get_message(status));
   std::signal(SIGCHLD, SIG_IGN);  // The kernel reaps the workers.
   const WorkerDirectory workers(*std::move(directory), std::move(options.command_line));
   Acceptor acceptor(*std::move(listener),

@@ -15,9 +15,11 @@ class LocalExport final : public NbdExport {
               Attachment* attachment = nullptr)
       : table_(table), attachment_(attachment), volume_(std::move(volume)), description_(std::move(description)) {
     table_.add_export();
+    use_ = {.is_guest = table_.is_guest(), .is_read_only = get_properties().is_read_only};
   }
   ~LocalExport() override {
-    if (record_ != nullptr) record_->remove_connection(resolutions_, may_reconnect_);
+    if (record_ != nullptr)
+      record_->remove_connection(resolutions_, use_.is_lost() || (is_reconnection_ && !use_.could_be_reconnection()));
     if (attachment_ != nullptr) table_.release_attachment(*attachment_);
     table_.remove_export();
   }
@@ -27,7 +29,7 @@ class LocalExport final : public NbdExport {
     ECVOL_RETURN_IF_ERROR(record.add_connection(name.resolutions));
     record_ = &record;
     resolutions_ = name.resolutions;
-    may_reconnect_ = name.is_reconnection;
+    is_reconnection_ = name.is_reconnection;
     return {};
   }
 
@@ -47,20 +49,20 @@ class LocalExport final : public NbdExport {
   void handle_close(NbdCloseCause cause) override {
     volume_->remove_client(client_);
     for (const auto& [name, bitmap] : bitmaps_) bitmap->remove_client(client_);
-    const bool has_disconnect_command = cause == NbdCloseCause::kDisconnectCommand;
-    may_reconnect_ = may_reconnect(table_.is_guest(), has_disconnect_command);
-    if (attachment_ != nullptr) attachment_->use.record_close(has_disconnect_command);
+    use_.is_closed = true;
+    use_.has_disconnect_command = cause == NbdCloseCause::kDisconnectCommand;
+    if (attachment_ != nullptr) attachment_->use.record_close(use_, follows_loss_);
   }
 
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer) override {
     return forward_request(NbdCommand::kRead, offset, buffer.size(), nbd::make_iovec(buffer));
   }
   Task<Status> write_bytes(uint64_t offset, Bytes data, bool force_unit_access) override {
-    table_.end_migration();
+    record_write();
     return forward_request(NbdCommand::kWrite, offset, data.size(), nbd::make_iovec(data), force_unit_access);
   }
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, bool force_unit_access) override {
-    table_.end_migration();
+    record_write();
     return forward_request(NbdCommand::kWriteZeroes, offset, length, {}, force_unit_access);
   }
   Task<Status> flush_writes() override { return forward_request(NbdCommand::kFlush, 0, 0); }
@@ -78,8 +80,14 @@ class LocalExport final : public NbdExport {
   }
 
  private:
+  void record_write() {
+    use_.has_written = true;
+    table_.end_migration();
+  }
+
   Task<Status> forward_request(NbdCommand command, uint64_t offset, uint32_t length, iovec buffer = {},
                                bool force_unit_access = false) {
+    use_.has_sent_request = true;
     ForwardedVolume::Request request(*volume_, client_);
     request.command = command;
     request.offset = offset;
@@ -115,7 +123,9 @@ class LocalExport final : public NbdExport {
   LocalClient client_;
   ProcessRecord* record_ = nullptr;
   ProcessRecord::Resolutions resolutions_;
-  bool may_reconnect_ = false;
+  bool is_reconnection_ = false;  // The record has taken it for one.
+  ConnectionUse use_;
+  const bool follows_loss_ = attachment_ != nullptr && attachment_->use.has_lost_connection();
 };
 
 }  // namespace

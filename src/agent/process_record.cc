@@ -57,7 +57,7 @@ void ProcessRecord::remove_connection(const Resolutions& resolutions, bool may_r
     --binding.open_count;
     if (may_reconnect) {
       ++binding.lost_count;
-    } else if (binding.open_count == 0) {
+    } else if (binding.open_count == 0 && binding.lost_count == 0) {
       bindings_.erase(name);
     }
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "agent/boot_history.h"
 #include "agent/client_process.h"
 #include "base/task_group.h"
 
@@ -16,6 +17,7 @@ Task<Status> sweep_attachments(Controllers& controllers, SearchOptions search) {
   const std::string boot_id = read_boot_id();
   if (boot_id.empty()) co_return Status(ErrorCode::kUnavailable, "cannot read the boot id");
   std::optional<std::vector<WorkerProcess>> workers;
+  Status status;
   for (const nbd::AttachmentEntry& entry : *entries) {
     const std::string key = format_process_key(entry.process);
     if (entry.process.boot_id == boot_id) {
@@ -23,13 +25,20 @@ Task<Status> sweep_attachments(Controllers& controllers, SearchOptions search) {
       // A connection can outlive its process, as that of the kernel's NBD client does.
       if (!workers) workers = list_workers();
       if (std::ranges::count(*workers, key, &WorkerProcess::client_key) > 0) continue;
+    } else if (!is_recorded_boot(controllers.get_socket_path(), entry.process.boot_id)) {
+      status =
+          make_error(ErrorCode::kFailedPrecondition,
+                     "attachment {} of {} has this host's name and machine id, but is from none of its boots; give "
+                     "each machine its own name, or if that process has ended, use `ecvol volume detach`",
+                     entry.id, entry.volume);
+      continue;
     }
     const nbd::AttachmentRequest request{
         .operation = nbd::AttachmentOperation::kDetach, .volume = entry.volume, .id = entry.id};
     ECVOL_CO_RETURN_IF_ERROR((co_await controllers.run_operation(search, request)).status());
     spdlog::info("{}: detached {}, because process {} has ended", entry.volume, entry.id, entry.process.pid);
   }
-  co_return Status();
+  co_return status;
 }
 
 Task<Status> sweep_all_sets(Controllers& controllers, TimePoint deadline) {

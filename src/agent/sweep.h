@@ -5,7 +5,8 @@
 
 namespace ecvol::agent {
 
-// Detaches this host's entries that have neither a process nor a worker.
+// Detaches this host's entries that have neither a process nor a worker. Fails after that if another machine may have
+// this host's identity.
 Task<Status> sweep_attachments(Controllers& controllers, SearchOptions search);
 // The same for all sets at once.
 Task<Status> sweep_all_sets(Controllers& controllers, TimePoint deadline);

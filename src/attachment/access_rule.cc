@@ -144,9 +144,9 @@ Result<AccessEffects> handle_event(AccessState& state, const EvictEvent& event) 
     attachment.state = AttachmentState::kRevoked;
     effects.selected_attachments.push_back(attachment);
   }
-  if (event.attachment_ids) return effects;
-  close_connections(state, effects, [](const AccessConnection& connection) {
-    return connection.attachment_id.empty() && !connection.is_read_only;
+  close_connections(state, effects, [&](const AccessConnection& connection) {
+    return connection.attachment_id.empty() && !connection.is_read_only &&
+           (!event.attachment_ids || std::ranges::count(event.peer_hosts, connection.peer_host) != 0);
   });
   return effects;
 }

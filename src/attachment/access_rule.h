@@ -50,6 +50,7 @@ struct AttachEvent {
 struct EvictEvent {
   // Without ids, it applies to all attachments and direct connections that may write.
   std::optional<std::vector<std::string>> attachment_ids;
+  std::vector<std::string> peer_hosts{};  // With ids, it also applies to the direct connections from these addresses.
 };
 struct DetachEvent {
   std::vector<std::string> attachment_ids;

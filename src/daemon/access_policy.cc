@@ -103,7 +103,8 @@ Result<NbdExportProperties> AccessPolicy::authorize_client(const NbdClientInfo& 
   return NbdExportProperties{.is_read_only = is_read_only,
                              .supports_multiple_connections = is_read_only || !policy.is_single_writer,
                              .supports_fast_zero = true,
-                             .retains_blocks = true};
+                             .retains_blocks = true,
+                             .uses_keepalives = true};
 }
 
 }  // namespace ecvol

@@ -68,6 +68,8 @@ Result<Json> AdminApi::run_operation(const std::string& name, const std::string&
   }
   RequestArguments arguments(name, std::move(document), caller.format_caller());
   ECVOL_RETURN_IF_ERROR(check_request_id(name, arguments));
+  if (caller.role == Role::kHost && !is_read_only_operation(name))
+    ECVOL_RETURN_IF_ERROR(authorize_host(caller, arguments));
   Result<Json> result = operation->second(arguments);
   if (result.ok() || is_read_only_operation(name)) return result;
   if (absl::IsUnavailable(result.status()) || absl::IsAborted(result.status()))

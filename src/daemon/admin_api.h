@@ -60,6 +60,8 @@ class AdminApi {
   void add_disk_operations();
   void add_background_operations();
   void add_process_operations();
+  // A host with an identity rule changes only the volumes that it may write.
+  Status authorize_host(const AdminCaller& caller, RequestArguments arguments);
   // Whether `refusal` only means that an earlier request with these arguments has succeeded.
   Result<bool> is_change_made(const std::string& operation, RequestArguments& arguments, const Status& refusal);
   Result<Json> show_volume(RequestArguments& arguments);

@@ -32,6 +32,23 @@ Json describe_attachment(const Attachment& attachment) {
           {"guest", encode_text(attachment.guest)}};
 }
 
+Status AdminApi::authorize_host(const AdminCaller& caller, RequestArguments arguments) {
+  const std::shared_ptr<const AccessPolicy> policy = dependencies_.export_provider.get_policy();
+  if (!policy->identities.contains(caller.name)) return {};
+  // A request without a name selects a host's attachments, which any volume may have.
+  const auto name = arguments.read_value<std::string>("name", "");
+  const Result<std::vector<VolumeInfo>> volumes = run_task({"", Json::object(), ""}, controller_.list_volumes());
+  ECVOL_RETURN_IF_ERROR(volumes.status());
+  for (const VolumeInfo& volume : *volumes) {
+    if (!name.empty() && name != volume.name && name != volume.identity) continue;
+    if (policy->has_write_right({.identity = caller.name, .role = caller.role}, volume.name, volume.attributes))
+      continue;
+    return make_error(ErrorCode::kPermissionDenied, "identity '{}' may not write {}, so this needs an operator",
+                      caller.name, name.empty() ? "every volume" : "volume " + volume.name);
+  }
+  return {};
+}
+
 void AdminApi::add_attachment_operations() {
   ExportProvider& provider = dependencies_.export_provider;
   operations_["volume/attach"] = [this, &provider](RequestArguments& arguments) -> Result<Json> {

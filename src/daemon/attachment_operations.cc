@@ -189,14 +189,13 @@ Task<Result<AttachmentEntries>> list_host_entries(ExportProvider& provider, NbdC
   co_return entries;
 }
 
-// Without `attachment_ids`, it evicts all clients of the volume.
-Task<Status> end_volume_attachments(ExportProvider& provider, std::string name_or_identity,
-                                    std::optional<std::vector<std::string>> attachment_ids, AttachmentEnd end,
-                                    EndedAttachments& result) {
+// A detach uses only the ids of `selection`.
+Task<Status> end_volume_attachments(ExportProvider& provider, std::string name_or_identity, EvictEvent selection,
+                                    AttachmentEnd end, EndedAttachments& result) {
   const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(std::move(name_or_identity));
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  AccessEvent event = EvictEvent{attachment_ids};
-  if (end == AttachmentEnd::kDetach) event = DetachEvent{attachment_ids.value_or(std::vector<std::string>())};
+  AccessEvent event = selection;
+  if (end == AttachmentEnd::kDetach) event = DetachEvent{selection.attachment_ids.value_or(std::vector<std::string>())};
   const Result<AccessEffects> effects = co_await (*volume)->get_access().change_attachments(std::move(event));
   ECVOL_CO_RETURN_IF_ERROR(effects.status());
   for (const Attachment& attachment : effects->selected_attachments)
@@ -209,21 +208,33 @@ Task<Status> end_host_attachments(ExportProvider& provider, std::string host, st
                                   AttachmentEnd end, EndedAttachments& result) {
   const Result<std::vector<VolumeInfo>> volumes = co_await provider.get_controller().list_volumes();
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
-  const std::string address = parse_ip_address(host).value_or(host);
+  // `volume list` joins the addresses of a manual attachment.
+  std::vector<std::string> addresses = absl::StrSplit(host, ',');
+  for (std::string& address : addresses) address = parse_ip_address(address).value_or(address);
+  const auto is_of_address = [&](const std::string& address) { return std::ranges::count(addresses, address) != 0; };
+  std::set<std::string> connected_identities;
+  for (const std::shared_ptr<ExportedVolume>& volume : provider.list_volumes()) {
+    for (const VolumeConnection& connection : volume->list_connections()) {
+      if (end == AttachmentEnd::kEvict && is_of_address(connection.access.peer_host))
+        connected_identities.insert(volume->get_identity());
+    }
+  }
   std::set<std::string> machine_ids;
   std::vector<Task<Status>> changes;
   for (const VolumeInfo& volume : *volumes) {
     std::vector<std::string> attachment_ids;
     for (const Attachment& attachment : volume.attachments) {
       const AttachedProcess& process = attachment.process;
-      if (attachment.is_manual() ? std::ranges::count(attachment.addresses, address) == 0 : process.host_name != host)
+      if (attachment.is_manual() ? std::ranges::none_of(attachment.addresses, is_of_address)
+                                 : process.host_name != host)
         continue;
       if (machine_id && process.machine_id != machine_id) continue;
       if (!attachment.is_manual()) machine_ids.insert(process.machine_id);
       attachment_ids.push_back(attachment.id);
     }
-    if (!attachment_ids.empty())
-      changes.push_back(end_volume_attachments(provider, volume.identity, std::move(attachment_ids), end, result));
+    if (!attachment_ids.empty() || connected_identities.contains(volume.identity))
+      changes.push_back(
+          end_volume_attachments(provider, volume.identity, {std::move(attachment_ids), addresses}, end, result));
   }
   if (machine_ids.size() > 1) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -303,7 +314,7 @@ Task<Result<EndedAttachments>> end_attachments(ExportProvider& provider, Attachm
   const std::string volume_name = selector.volume_name.value_or("");
   std::optional<std::vector<std::string>> attachment_ids;
   if (selector.attachment_id) attachment_ids.emplace().push_back(*selector.attachment_id);
-  ECVOL_CO_RETURN_IF_ERROR(co_await end_volume_attachments(provider, volume_name, attachment_ids, end, result));
+  ECVOL_CO_RETURN_IF_ERROR(co_await end_volume_attachments(provider, volume_name, {attachment_ids}, end, result));
   // The operator would take a misspelled id for an eviction.
   if (end == AttachmentEnd::kEvict && selector.attachment_id && result.attachments.empty())
     co_return make_error(ErrorCode::kNotFound, "volume {} has no attachment {} that may write", volume_name,

@@ -60,7 +60,7 @@ Task<Result<std::vector<std::string>>> ClientHandshake::receive_replies(uint32_t
     std::string payload(header.length, '\0');
     ECVOL_CO_RETURN_IF_ERROR(co_await channel_.receive_all(view_mutable_bytes(payload), deadline_));
     if (header.type == kRepErrUnsup && option == kOptController)
-      co_return absl::UnavailableError("the server is older than this agent; upgrade the controllers first");
+      co_return absl::UnauthenticatedError("the server is older than this agent; upgrade the controllers first");
     if ((header.type & kRepErrorBit) != 0) co_return make_refusal_error(header.type, std::move(payload));
     if (header.type == kRepAck) co_return payloads;
     if (header.type != reply_type) co_return make_protocol_error("unexpected option reply");

@@ -44,6 +44,8 @@ struct NbdExportProperties {
   uint64_t max_immediate_write_size = 0;
   // The server receives a payload of kBlockSize bytes into a Block, and calls write_block().
   bool retains_blocks = false;
+  // An idle peer sends a packet in each second, which NbdServer::has_responsive_peer() sees. A RequestOrder implies it.
+  bool uses_keepalives = false;
 };
 
 enum class NbdCloseCause : uint8_t {

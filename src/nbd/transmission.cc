@@ -49,8 +49,8 @@ Transmission::Transmission(Channel& channel, const Session& session, Transmissio
 Task<> Transmission::run() {
   if (std::shared_ptr<RequestOrder> order = session_.export_handle->handle_open(*this)) {
     order_.emplace(std::move(order), static_cast<PeerTransport&>(*this));
-    channel_.enable_frequent_keepalives();
   }
+  if (order_ || session_.export_handle->get_properties().uses_keepalives) channel_.enable_frequent_keepalives();
   if (!is_closed_) output_.append_bytes(make_iovec(view_bytes(session_.final_reply)));
   // Attaching makes the loop report the socket's current state.
   if (!is_closed_ && !channel_.attach().ok()) close();

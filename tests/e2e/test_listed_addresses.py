@@ -13,12 +13,13 @@ from relay import Relay
 
 # Above the time after which the agent tries the other addresses.
 STALL_SECONDS = 1.0
+# No standby takes over during a pause.
+LONG_LEASE = "--set=engine.lease_duration=30s"
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    # No standby takes over during a pause.
-    started_cluster = start_cluster("--standby", "--controller-argument=--set=engine.lease_duration=30s", data=2, parity=1)
+    started_cluster = start_cluster("--standby", f"--controller-argument={LONG_LEASE}", data=2, parity=1)
     write_pattern(started_cluster.create_volume("db", "8MiB"), 1)
     return started_cluster
 
@@ -48,14 +49,15 @@ def check_requests_during_a_pause(cluster, agent, start_client, client):
 def test_standby_with_other_settings_refuses_nothing(cluster, start_agent, start_client, work_directory, settings):
     keys_path, port = work_directory / "keys.psk", find_free_port()
     keys_path.write_text(f"alice:{'ab' * 32}\n")
-    with run_daemon(work_directory / "standby.sock", f"--set=tls.psk_file={keys_path}", "--set=engine.lease_duration=30s",
+    with run_daemon(work_directory / "standby.sock", f"--set=tls.psk_file={keys_path}", LONG_LEASE,
                     *settings, *(disk["uri"] for disk in cluster.disks[:3]), port=port):
         agent = start_agent(None, "--controller", get_address(cluster.uri), "--controller", f"127.0.0.1:{port}")
         check_requests_during_a_pause(cluster, agent, start_client, start_client(agent.get_uri("db")))
 
 
 @pytest.mark.parametrize("other_name", ["db", "other"])
-def test_other_set_at_a_standbys_address_answers_for_no_volume(cluster, start_cluster, start_agent, start_client, other_name):
+def test_other_set_at_a_standbys_address_answers_for_no_volume(cluster, start_cluster, start_agent, start_client,
+                                                               other_name):
     other_cluster = start_cluster(data=2, parity=1)
     other_cluster.create_volume(other_name, "8MiB")
     with Relay(cluster.controllers[1]["uri"]) as relay:
@@ -75,7 +77,7 @@ def test_name_of_two_sets_that_were_never_told_apart_opens_neither(cluster, star
     start_client(agent.get_uri("unique")).write_value(1)
 
 
-def test_set_that_has_taken_over_all_addresses_gets_only_new_processes(cluster, start_cluster, start_agent, start_client):
+def test_set_that_has_got_all_addresses_gets_only_new_processes(cluster, start_cluster, start_agent, start_client):
     other_cluster = start_cluster(data=2, parity=1)
     other_cluster.create_volume("db", "8MiB")
     with Relay(cluster.uri) as relay:

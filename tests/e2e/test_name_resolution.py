@@ -120,7 +120,8 @@ def test_guest_keeps_its_renamed_volume_through_migrations(cluster, uri, start_a
 
 
 @pytest.mark.parametrize("has_writable_disk", [True, False])
-def test_migrated_reader_reaches_no_later_volume(cluster, uri, agent, start_client, start_destination, has_writable_disk):
+def test_migrated_reader_reaches_no_later_volume(cluster, uri, agent, start_client, start_destination,
+                                                 has_writable_disk):
     cluster.create_volume("root", "8MiB")
     source = start_client(agent.get_uri("db+ro"), *GUEST)
     if has_writable_disk:

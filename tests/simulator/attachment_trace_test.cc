@@ -141,6 +141,15 @@ TEST_F(AttachmentTraceTest, EvictionClosesTheConnection) {
   EXPECT_TRUE(absl::IsAborted(set.read_value(guest).status()));
 }
 
+TEST_F(AttachmentTraceTest, EvictionOfAHostClosesOnlyItsDirectConnections) {
+  ServedConnection& direct = connect_directly();
+  const std::vector<std::string> no_ids;
+  ASSERT_TRUE(set.run_change(EvictEvent{no_ids, {"192.0.2.9"}}).ok());
+  EXPECT_TRUE(set.write_value(direct, 1).ok());
+  ASSERT_TRUE(set.run_change(EvictEvent{no_ids, {AttachmentSet::kPeerHost}}).ok());
+  EXPECT_TRUE(absl::IsAborted(set.write_value(direct, 2)));
+}
+
 TEST_F(AttachmentTraceTest, HandshakeClosesTheAbandonedConnection) {
   const Result<std::string> attachment_id = start_guest(1);
   ServedConnection& abandoned = connect(attachment_id);

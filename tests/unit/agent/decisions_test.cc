@@ -8,37 +8,45 @@
 namespace ecvol::agent {
 namespace {
 
-TEST(AttachmentUseTest, OnlyARunningProcessThatMayReconnectKeepsAClosedVolume) {
-  enum class End : uint8_t { kFailedHandshake, kClose, kDisconnectCommand };
-  for (const bool is_guest : {false, true}) {
-    for (const End end : {End::kFailedHandshake, End::kClose, End::kDisconnectCommand}) {
-      for (const bool has_process_ended : {false, true}) {
-        AttachmentUse use(is_guest, /*is_new_entry=*/false);
-        use.add_handle();
-        if (end != End::kFailedHandshake) use.record_close(end == End::kDisconnectCommand);
-        EXPECT_TRUE(use.is_needed(has_process_ended));
-        use.remove_handle();
-        const bool may_return = end == End::kFailedHandshake || (is_guest && end == End::kClose);
-        EXPECT_EQ(use.is_needed(has_process_ended), may_return && !has_process_ended);
-      }
+TEST(AttachmentUseTest, EntryStaysWhileARunningProcessMayReopenALostConnection) {
+  enum class Activity : uint8_t { kNone, kRead, kWrite };
+  for (uint32_t bits = 0; bits < 16; ++bits) {
+    const bool is_new_entry = (bits & 1) != 0;
+    for (const Activity activity : {Activity::kNone, Activity::kRead, Activity::kWrite}) {
+      const ConnectionUse connection{.is_guest = (bits & 2) != 0,
+                                     .is_read_only = (bits & 4) != 0,
+                                     .has_sent_request = activity != Activity::kNone,
+                                     .has_written = activity == Activity::kWrite,
+                                     .is_closed = true,
+                                     .has_disconnect_command = (bits & 8) != 0};
+      AttachmentUse use(is_new_entry);
+      use.add_handle();
+      use.record_close(connection, use.has_lost_connection());
+      EXPECT_TRUE(use.is_needed(/*has_process_ended=*/true));
+      use.remove_handle();
+      const bool is_replaced = activity >= (connection.is_read_only ? Activity::kRead : Activity::kWrite);
+      EXPECT_EQ(use.is_needed(/*has_process_ended=*/false),
+                (!is_new_entry && !is_replaced) || (connection.is_guest && !connection.has_disconnect_command));
+      EXPECT_FALSE(use.is_needed(/*has_process_ended=*/true));
     }
   }
 }
 
-TEST(AttachmentUseTest, FailedHandshakeKeepsNoNewEntry) {
-  AttachmentUse use(/*is_guest=*/true, /*is_new_entry=*/true);
-  use.add_handle();
-  use.remove_handle();
-  EXPECT_FALSE(use.is_needed(/*has_process_ended=*/false));
+TEST(AttachmentUseTest, FailedHandshakeKeepsOnlyAnEarlierEntry) {
+  for (const bool is_new_entry : {false, true}) {
+    AttachmentUse use(is_new_entry);
+    use.add_handle();
+    use.remove_handle();
+    EXPECT_EQ(use.is_needed(/*has_process_ended=*/false), !is_new_entry);
+  }
 }
 
-TEST(AttachmentUseTest, LastCloseDecides) {
-  for (const bool is_last_disconnect : {false, true}) {
-    AttachmentUse use(/*is_guest=*/true, /*is_new_entry=*/true);
-    use.record_close(!is_last_disconnect);
-    use.record_close(is_last_disconnect);
-    EXPECT_EQ(use.is_needed(/*has_process_ended=*/false), !is_last_disconnect);
-  }
+TEST(AttachmentUseTest, OlderConnectionDoesNotReplaceALostOne) {
+  AttachmentUse use(/*is_new_entry=*/true);
+  use.record_close({.is_guest = true, .is_closed = true}, /*follows_loss=*/false);
+  use.record_close({.is_guest = true, .has_written = true, .is_closed = true, .has_disconnect_command = true},
+                   /*follows_loss=*/false);
+  EXPECT_TRUE(use.is_needed(/*has_process_ended=*/false));
 }
 
 TEST(NameLookupTest, NameNeedsEverySetAndOneMatchUnlessItIsInherited) {
