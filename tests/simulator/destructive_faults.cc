@@ -284,8 +284,9 @@ Task<> FaultInjector::repair_data_loss() {
   co_await wait_until_destaged(/*skips_damaged_rows=*/true);
   co_await complete_scrub();
   // The overwrites must end the damage with a discard and without one.
-  if (random_.draw_one_in(2)) co_await discard_bad_blocks();
-  co_await workload_.overwrite_bad_blocks(*monitor_.get_active_node());
+  const bool is_discarded = random_.draw_one_in(2);
+  if (is_discarded) co_await discard_bad_blocks();
+  co_await workload_.overwrite_bad_blocks(*monitor_.get_active_node(), is_discarded);
   co_await wait_until([&] { return monitor_.get_status().checksums.state != ChecksumState::kRecomputing; },
                       "the recomputation of the checksums");
   co_await wait_until_destaged();

@@ -11,7 +11,8 @@ class RollbackSet : public SnapshotSet {
   using Content = std::vector<uint8_t>;
   static constexpr uint64_t kBlockCount = kVolumeSize / kBlockSize;
 
-  explicit RollbackSet(uint64_t seed = 1) : SnapshotSet(make_options(seed)) {
+  explicit RollbackSet(uint64_t seed = 1) : RollbackSet(make_options(seed)) {}
+  explicit RollbackSet(const ClusterOptions& options) : SnapshotSet(options) {
     require_ok(call(get_controller().create_volume("db", kVolumeSize)));
     write_range(0, kBlockCount - kExtentBlockCount);
   }
@@ -71,8 +72,8 @@ class RollbackSet : public SnapshotSet {
   // Returns with a started rollback that no call continues.
   void interrupt_rollback(const std::string& name) {
     set_delay_function([this](const OperationInfo& info) { return is_data_record_write(info) ? 5ms : 0ms; });
-    start_operation(roll_back(name));
-    while (get_database_info().rollback_name.empty()) run_for(100us);
+    const PendingStatus result = start_operation(roll_back(name));
+    while (get_database_info().rollback_name.empty() && !result->has_value()) run_for(100us);
     // The query sees the rollback before its commit, and this change waits for that.
     require_ok(call(get_controller().update_volume_attributes("db", [](VolumeInfo&) { return Status(); })));
     crash_controller();
@@ -239,6 +240,110 @@ TEST(RollbackTest, UnreadableBlockOfTheSnapshotNeedsConsent) {
   set.require_ok(set.call(set.roll_back("a", {.accepts_data_loss = true})));
   for (const uint64_t block : {0, 8, 9, 10}) std::fill_n(&set.snapshots["a"][block * kBlockSize], kBlockSize, 0);
   EXPECT_TRUE(set.read_content() == set.snapshots["a"]);
+}
+
+TEST(RollbackTest, NeedsNoMemoryForIndexes) {
+  ClusterOptions options = SnapshotSet::make_options();
+  options.engine.max_snapshot_index_bytes = 1;
+  RollbackSet set(options);
+  set.take_snapshot("a");
+  set.write_range(0, 64);
+  set.take_snapshot("b");
+  set.write_range(60, 10);
+  set.interrupt_rollback("a");
+  // Another volume's reader takes all of that memory.
+  VolumeModel& other = set.create_snapshot(set.volume, "other");
+  set.require_ok(set.write_blocks(set.volume, 0));
+  set.require_ok(set.read_blocks(other, 0));
+  set.require_ok(set.call(set.roll_back("a")));
+  EXPECT_TRUE(set.read_content() == set.snapshots["a"]);
+  set.require_ok(set.call(set.roll_back("b")));
+  EXPECT_TRUE(set.read_content() == set.snapshots["b"]);
+}
+
+// The first extent of the log has the keys of the blocks 0 to 14, and the second those of 15 to 29.
+class RollbackKeyDamageTest : public testing::Test {
+ protected:
+  RollbackKeyDamageTest() {
+    set.take_snapshot("a");
+    set.write_range(0, 40);
+    set.take_snapshot("b");
+    set.wait_until_destaged();
+    const Home home = set.find_key_blocks().at(1);
+    set.interrupt_rollback("a");
+    set.damage_row(home);
+    expect_error(set.call(set.roll_back("a", {.accepts_data_loss = true})), ErrorCode::kDataLoss, "key block");
+    EXPECT_EQ(set.get_database_info().rollback_name, "a");
+  }
+
+  RollbackSet set;
+};
+
+TEST_F(RollbackKeyDamageTest, RollbackContinuesWhenTheKeysReturn) {
+  set.clear_read_faults();
+  set.require_ok(set.call(set.roll_back("a")));
+  EXPECT_TRUE(set.read_content() == set.snapshots["a"]);
+}
+
+TEST_F(RollbackKeyDamageTest, DiscardedKeysCostOnlyTheirOwnBlocks) {
+  set.complete_scrub();
+  EXPECT_EQ(discard_bad_blocks(set, "db").discarded_row_count, 1);
+  set.clear_read_faults();
+  expect_error(set.call(set.roll_back("a")), ErrorCode::kDataLoss, "key block");
+  set.require_ok(set.call(set.roll_back("a", {.accepts_data_loss = true})));
+  EXPECT_EQ(set.count_events("rollback_incomplete"), 1);
+  const RollbackSet::Content content = set.read_content();
+  for (uint64_t block = 0; block < RollbackSet::kBlockCount; ++block) {
+    const uint8_t value = content[block * kBlockSize];
+    const bool is_affected = block >= 15 && block < 30;
+    EXPECT_TRUE(value == set.snapshots["a"][block * kBlockSize] ||
+                (is_affected && value == set.content[block * kBlockSize]))
+        << block;
+  }
+}
+
+TEST(RollbackTest, ContinuesAfterALaterLogIsMerged) {
+  for (Duration delay{}; delay < 20ms; delay = delay * 3 / 2 + 200us) {
+    RollbackSet set;
+    set.take_snapshot("a");
+    set.write_range(0, 40);
+    set.take_snapshot("b");
+    set.write_range(0, 60);
+    set.take_snapshot("c");
+    set.wait_until_destaged();
+    set.set_delay_function([](const OperationInfo& info) { return info.is_write() ? 0ms : 1ms; });
+    set.require_ok(set.call(set.get_controller().delete_snapshots("b", {"db"})));
+    set.run_for(delay);
+    set.require_ok(set.call(set.roll_back("a")));
+    ASSERT_TRUE(set.read_content() == set.snapshots["a"]) << delay.count();
+    ASSERT_TRUE(set.read_content("c") == set.snapshots["c"]) << delay.count();
+  }
+}
+
+TEST(RollbackTest, EndsOnlyAfterItsWritesHaveLeftTheJournal) {
+  ClusterOptions options = SnapshotSet::make_options();
+  options.engine.destage_delay = 300ms;
+  RollbackSet set(options);
+  const std::vector<uint8_t> old_block(set.content.begin(), set.content.begin() + kBlockSize);
+  const auto count_stored_copies = [&] {
+    const Layout layout = read_superblock(set.get_disk(0))->layout;
+    size_t count = 0;
+    for (uint64_t row = 0; row < layout.get_row_count(); ++row) {
+      for (const uint32_t position : layout.get_data_positions()) {
+        const Block block = set.get_disk(layout.get_member(row, position))
+                                .get_media()
+                                .get_block(layout.get_row_offset(row) / kBlockSize);
+        count += std::equal(old_block.begin(), old_block.end(), get_content(block)) ? 1 : 0;
+      }
+    }
+    return count;
+  };
+  set.take_snapshot("a");
+  set.write_range(0, 1);
+  set.wait_until_destaged();
+  const size_t old_count = count_stored_copies();
+  set.require_ok(set.call(set.roll_back("a")));
+  EXPECT_EQ(count_stored_copies(), old_count + 1);
 }
 
 TEST(SnapshotCheckTest, NamesTheSnapshotsAndBookmarksThatNeedALostKeyBlock) {

@@ -432,20 +432,6 @@ TEST(SnapshotDamageTest, DiscardGivesUpOnlyTheBadCopy) {
   set.require_ok(set.read_blocks(snapshot, 3, 60));
 }
 
-TEST(SnapshotDamageTest, UnreadableOldBlockFailsInTheSnapshotAndNotTheWrite) {
-  SnapshotSet set;
-  VolumeModel& snapshot = set.create_snapshot(set.volume, "s");
-  set.damage_row(set.find_home(set.volume, 0));
-  set.require_ok(set.write_blocks(set.volume, 0, 8));
-  EXPECT_EQ(set.count_events("snapshot_block_lost"), 1);
-  set.clear_read_faults();
-  set.restart_controller();
-  expect_error(set.read_blocks(snapshot, 0), ErrorCode::kDataLoss, "offset 0");
-  set.require_ok(set.read_blocks(snapshot, 1));
-  set.require_ok(set.read_blocks(snapshot, 5, 60));
-  set.require_ok(set.read_blocks(set.volume, 0, 64));
-}
-
 TEST(SnapshotDamageTest, OutageLosesNoBlock) {
   for (const Duration duration : {200ms, 330ms, 340ms, 600ms}) {
     SnapshotSet set;

@@ -37,13 +37,12 @@ Task<> Workload::create_snapshots() {
     starts.push_back(tenant_.start_snapshot(*volume));
     volume_names.push_back(volume->name);
   }
-  const TimePoint start_time = get_time();
   const Status status = co_await repeat_until_decided(
       fmt::format("snapshot {} of {}", name, fmt::join(volume_names, " ")),
       [&](Controller& controller) { return controller.create_snapshots(name, volume_names, /*unix_seconds=*/1); },
       ErrorCode::kAlreadyExists);
   if (!status.ok()) co_return;
-  for (VolumeModel* snapshot : tenant_.add_snapshots(name, starts)) snapshots_.push_back({snapshot, start_time});
+  for (VolumeModel* snapshot : tenant_.add_snapshots(name, starts)) snapshots_.push_back({snapshot});
 }
 
 Task<> Workload::delete_snapshot(const VolumeModel& snapshot) {
@@ -156,12 +155,16 @@ void Workload::check_rollback_error(const Node& node, const std::vector<VolumeMo
 Task<bool> Workload::try_free_log_block(Node& node, const BadBlock& block) {
   const size_t slash = block.volume_name.find('/');
   if (slash == std::string::npos) co_return false;
-  const std::vector<SnapshotState> snapshots = snapshots_;
-  for (const SnapshotState& snapshot : snapshots) {
-    if (snapshot.model->origin->name == block.volume_name.substr(0, slash)) co_await delete_snapshot(*snapshot.model);
-  }
+  co_await delete_snapshots_of(block.volume_name.substr(0, slash));
   while (node.controller->get_status().freeing_bytes != 0) co_await sleep_for(5ms);
   co_return true;
+}
+
+Task<> Workload::delete_snapshots_of(std::string volume_name) {
+  const std::vector<SnapshotState> snapshots = snapshots_;
+  for (const SnapshotState& snapshot : snapshots) {
+    if (snapshot.model->origin->name == volume_name) co_await delete_snapshot(*snapshot.model);
+  }
 }
 
 Task<> Workload::set_snapshot_reserve() {
@@ -177,13 +180,10 @@ void Workload::forget_snapshots(const VolumeModel& volume) {
 }
 
 bool Workload::is_snapshot_error_permitted(const VolumeModel& snapshot, const Status& status) {
-  const auto state = std::ranges::find(snapshots_, &snapshot, &SnapshotState::model);
   // verify_snapshots() requires that it is deleted or expired.
   if (absl::IsNotFound(status)) missing_snapshots_.insert(&snapshot);
-  // A write may have replaced a block while its row was unreadable (N10).
-  const bool may_lack_blocks = state == snapshots_.end() || monitor_.were_rows_unreadable_since(state->start_time);
-  return absl::IsNotFound(status) ||
-         (absl::IsDataLoss(status) && (may_lack_blocks || monitor_.is_data_loss_permitted()));
+  // No transient fault costs a block (N10). check_error() permits the errors while such a fault lasts.
+  return absl::IsNotFound(status) || (absl::IsDataLoss(status) && monitor_.is_data_loss_permitted());
 }
 
 Task<> Workload::verify_snapshots(Node& node, const VolumeModel& volume, const VolumeInfo& info) {

@@ -1,5 +1,6 @@
 #include "simulator/workload.h"
 
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -297,7 +298,7 @@ Task<Status> Workload::repeat_until_decided(std::string description, VolumeOpera
   co_return Status();
 }
 
-Task<> Workload::overwrite_bad_blocks(Node& node) {
+Task<> Workload::overwrite_bad_blocks(Node& node, bool were_discarded) {
   const Result<std::vector<BadBlock>> blocks =
       co_await cluster_.call_node(node, node.controller->list_bad_blocks(100'000));
   if (!blocks.ok()) scheduler_.fail("list_bad_blocks failed: {}", blocks.status().ToString());
@@ -307,8 +308,11 @@ Task<> Workload::overwrite_bad_blocks(Node& node) {
     const auto volume = std::ranges::find(volumes_, block.volume_name, &VolumeModel::name);
     if (volume == volumes_.end()) scheduler_.fail("a bad block is in the unknown volume '{}'", block.volume_name);
     if ((*volume)->is_template) template_names.insert(block.volume_name);
-    for (VolumeModel* target : (*volume)->is_template ? list_clones(**volume) : std::vector{*volume})
+    for (VolumeModel* target : (*volume)->is_template ? list_clones(**volume) : std::vector{*volume}) {
+      // A snapshot keeps a write from replacing a bad block that may return (N10).
+      if (!were_discarded) co_await delete_snapshots_of(target->name);
       co_await overwrite_block(node, *target, block.offset);
+    }
   }
   for (const std::string& name : template_names) {
     VolumeModel& source = **std::ranges::find(volumes_, name, &VolumeModel::name);
@@ -322,6 +326,19 @@ Task<> Workload::overwrite_bad_blocks(Node& node) {
 
 Task<> Workload::overwrite_block(Node& node, VolumeModel& volume, uint64_t block_offset) {
   Status status = co_await tenant_.send_request(node, volume, {RequestType::kWrite, block_offset, kBlockSize});
+  if (absl::StrContains(status.message(), "which a snapshot needs")) {
+    // The discard has left the block, so it must have two values. The snapshots would share a wrong choice.
+    co_await delete_snapshots_of(volume.name);
+    const std::string& name = volume.source != nullptr ? volume.source->name : volume.name;
+    const auto resolve_block = [&](const std::string& owner) {
+      return cluster_.call_node(node,
+                                node.controller->resolve_bad_block(owner, block_offset, BadBlockChoice::kDecoded));
+    };
+    status = co_await resolve_block(volume.name);
+    if (!status.ok()) status = co_await resolve_block(name);
+    if (status.ok())
+      status = co_await tenant_.send_request(node, volume, {RequestType::kWrite, block_offset, kBlockSize});
+  }
   const uint64_t max_held_count = std::min<uint64_t>(
       kMaxRecordRunCount, compute_cluster_layout(cluster_.get_options()).get_max_record_block_count());
   if (absl::IsUnavailable(status) && node.controller->get_status().undestageable_bytes >= max_held_count * kBlockSize) {

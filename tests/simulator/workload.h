@@ -22,8 +22,8 @@ class Workload {
   uint64_t get_successful_request_count() const { return successful_request_count_; }
 
   // A template with bad blocks is deleted, after its clones have overwritten them and are flattened. So are the
-  // snapshots of a volume whose undo logs have some.
-  Task<> overwrite_bad_blocks(Node& node);
+  // snapshots of a volume whose undo logs have some, or whose own ones were not discarded.
+  Task<> overwrite_bad_blocks(Node& node, bool were_discarded);
   // If `block` is in an undo log, deletes its volume's snapshots, waits until their extents are free and returns true.
   Task<bool> try_free_log_block(Node& node, const BadBlock& block);
   // Fails the run unless `node` lists exactly the expected volumes and all their blocks read correctly.
@@ -34,7 +34,6 @@ class Workload {
   enum class RollbackOutcome : uint8_t { kFinished, kRefused, kUnknown };
   struct SnapshotState {
     VolumeModel* model = nullptr;
-    TimePoint start_time;  // Of its creation.
     bool is_bookmark = false;
   };
 
@@ -71,6 +70,7 @@ class Workload {
   Task<> run_snapshot_operation();
   Task<> create_snapshots();
   Task<> delete_snapshot(const VolumeModel& snapshot);
+  Task<> delete_snapshots_of(std::string volume_name);
   Task<> make_bookmark(SnapshotState& snapshot);
   // Rolls back the snapshot's volume, and some other volumes of its group.
   Task<> roll_back_group(const VolumeModel& snapshot);

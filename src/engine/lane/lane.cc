@@ -301,7 +301,11 @@ bool Lane::can_verify_blocks() const {
          (array_.checksums.exists() && array_.checksums.get_coverage().uncovered_rows.get_count() == 0);
 }
 
-Task<bool> Lane::is_block_given_up(uint64_t address) {
+Task<bool> Lane::is_block_discarded(uint64_t address) {
+  return is_block_given_up(address, /*counts_placeholders=*/false);
+}
+
+Task<bool> Lane::is_block_given_up(uint64_t address, bool counts_placeholders) {
   const auto [row, position] = context_.layout.locate_block(address);
   const uint32_t member = context_.layout.get_member(row, position);
   const Validity& validity = array_.validity;
@@ -312,7 +316,8 @@ Task<bool> Lane::is_block_given_up(uint64_t address) {
   if (!checksums || checksums->is_loading) co_return false;
   if (checksums->can_verify() && checksums->entries[position] != kLostEntry)
     co_return checksums->entries[position] == compute_poison_entry(context_.hash, address);
-  co_return validity.has_mark(member, RowMark::kUnproven, row) && !can_lost_block_return(array_, row, /*changed=*/{});
+  co_return counts_placeholders&& validity.has_mark(member, RowMark::kUnproven, row) &&
+      !can_lost_block_return(array_, row, /*changed=*/{});
 }
 
 Task<std::optional<uint32_t>> Lane::find_block_entry(uint64_t address) {

@@ -61,8 +61,10 @@ class Lane {
   Task<Status> check_destage(std::span<const BlockWrite> writes, RequestDeadline deadline);
   // Whether a block that a read compares with its parity is verified now, even if it has no entry.
   bool can_verify_blocks() const;
+  // Whether `bad-block discard` has replaced the block, whose read has just failed with kDataLoss, by poison.
+  Task<bool> is_block_discarded(uint64_t address);
   // Whether the block is poison, or a placeholder of an earlier release.
-  Task<bool> is_block_given_up(uint64_t address);
+  Task<bool> is_block_given_up(uint64_t address, bool counts_placeholders = true);
   // The keyed checksum entry of the block's current content, without reading the block. Nothing if it is unknown.
   Task<std::optional<uint32_t>> find_block_entry(uint64_t address);
   // Whether a cached checksum entry proves that the block is zero. False if only a read can tell.

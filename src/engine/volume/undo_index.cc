@@ -21,10 +21,12 @@ UndoEntry decode_word(uint64_t word) {
 
 }  // namespace
 
-void SavedBlocks::insert_block(uint64_t block) {
+bool SavedBlocks::insert_block(uint64_t block) {
   std::unique_ptr<Chunk>& chunk = chunks_[block / kChunkBlockCount];
   if (!chunk) chunk = std::make_unique<Chunk>();
-  (*chunk)[block % kChunkBlockCount / 64] |= uint64_t{1} << block % 64;
+  uint64_t& word = (*chunk)[block % kChunkBlockCount / 64];
+  const uint64_t bit = uint64_t{1} << block % 64;
+  return (std::exchange(word, word | bit) & bit) == 0;
 }
 
 uint64_t SavedBlocks::find_missing_block(VolumeBlockRange blocks) const {

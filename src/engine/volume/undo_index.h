@@ -14,7 +14,8 @@ namespace ecvol {
 // The blocks that are known to have a key. A missing one only causes a duplicate key.
 class SavedBlocks {
  public:
-  void insert_block(uint64_t block);
+  // Returns whether `block` was missing.
+  bool insert_block(uint64_t block);
   // The first of `blocks` that is not in the set, or their end.
   uint64_t find_missing_block(VolumeBlockRange blocks) const;
   bool contains(uint64_t block) const { return find_missing_block({block, block + 1}) != block; }

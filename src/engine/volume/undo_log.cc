@@ -7,9 +7,18 @@ namespace {
 
 // With its key block, such a request fits one record.
 constexpr size_t kMaxRequestCopyCount = 60;
-constexpr uint64_t kScanKeyBlockCount = 8;
+// A scan reads as many key blocks at once as it has found in the extent, within these limits.
+constexpr uint64_t kMinScanKeyBlockCount = 8;
+constexpr uint64_t kMaxScanKeyBlockCount = 64;
+// A takeover finds the end of an extent with more key blocks by a search.
+constexpr uint64_t kMaxHeadScanKeyBlockCount = 64;
+constexpr uint64_t kSearchProbeCount = 15;
 // A backup opens several connections, one after another.
 constexpr Duration kIndexIdleTimeout = 10s;
+// The load of a large index takes long, so it stays longer while half of `max_snapshot_index_bytes` is unused.
+constexpr uint64_t kLargeIndexSize = 4 * kMiB;
+constexpr Duration kLargeIndexIdleTimeout = 600s;
+constexpr Duration kIndexMemoryPollInterval = 250ms;
 
 }  // namespace
 
@@ -62,14 +71,16 @@ Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64
   const uint64_t first_index = cursor.get_key_block_index();
   const uint64_t end_index = key_count ? divide_rounding_up(*key_count, kUndoKeysPerBlock) : count_possible_blocks();
   std::vector<uint64_t> addresses;
-  for (uint64_t index = first_index; index < std::min(end_index, first_index + kScanKeyBlockCount); ++index)
+  const uint64_t max_count = std::clamp(first_index, kMinScanKeyBlockCount, kMaxScanKeyBlockCount);
+  for (uint64_t index = first_index; index < std::min(end_index, first_index + max_count); ++index)
     addresses.push_back(get_key_block_address(layout, extent, index));
   std::vector<Block> blocks(addresses.size());
   const auto store_block = [&](size_t index, const Block& block) { blocks[index] = block; };
   const auto pin = pin_extents();
   // An error matters only if the block is a key block.
   const Status status = co_await services_.lane.read_blocks(addresses, store_block, deadline);
-  for (const Block& block : blocks) {
+  for (uint64_t block_count = 0; const Block& block : blocks) {
+    if (++block_count % kMinScanKeyBlockCount == 1 && block_count != 1) co_await yield_execution();
     if (!block) co_return absl::IsDataLoss(status) ? make_damage_error() : status;
     const std::optional<KeyBlock> keys = KeyBlock::decode_block(get_key_block_id(cursor), block);
     const size_t first_key = cursor.key_count % kUndoKeysPerBlock;
@@ -91,13 +102,37 @@ Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64
   co_return first_index == end_index;
 }
 
-Task<Status> UndoLog::load_extent(UndoPosition& cursor, KeyBlock* last_block) {
-  const auto insert_block = [this](uint64_t block, UndoEntry) {
-    if (!is_sealed_) saved_blocks_.insert_block(block);
+Task<Result<bool>> UndoLog::read_keys(UndoPosition& cursor, KeyConsumer consumer, RequestDeadline deadline) {
+  if (!is_loaded_) ECVOL_CO_RETURN_IF_ERROR(co_await wait_until_loaded(deadline));
+  if (!is_loaded_) co_return absl::NotFoundError("the snapshot is deleted or has expired");
+  has_uncommitted_keys();
+  const UndoPosition end = committed_end_;
+  if (cursor >= end) co_return true;
+  const std::optional<uint64_t> key_count =
+      cursor.extent_index == end.extent_index ? std::optional(end.key_count) : std::nullopt;
+  const Result<bool> is_extent_finished = co_await scan_keys(cursor, key_count, consumer, deadline);
+  if (!is_extent_finished.ok()) co_return is_extent_finished.status();
+  if (*is_extent_finished) cursor = {cursor.extent_index + 1};
+  co_return cursor >= end;
+}
+
+Task<bool> UndoLog::is_key_block_lost(UndoPosition cursor, RequestDeadline deadline) {
+  if (is_dropped_) co_return false;
+  const uint32_t extent = extents_.at(cursor.extent_index);
+  if (extent == kMissingLogExtent) co_return true;
+  const std::array addresses = {get_key_block_address(context_.layout, extent, cursor.get_key_block_index())};
+  bool is_malformed = false;
+  const auto decode_block = [&](size_t, const Block& block) {
+    is_malformed = !KeyBlock::decode_block(get_key_block_id(cursor), block);
   };
+  const auto pin = pin_extents();
+  if (!absl::IsDataLoss(co_await services_.lane.read_blocks(addresses, decode_block, deadline))) co_return is_malformed;
+  co_return co_await services_.lane.is_block_discarded(addresses.front());
+}
+
+Task<Status> UndoLog::repeat_step(absl::FunctionRef<Task<Result<bool>>()> step) {
   while (true) {
-    const Result<bool> is_finished =
-        co_await scan_keys(cursor, std::nullopt, insert_block, context_.get_io_deadline(), last_block);
+    const Result<bool> is_finished = co_await step();
     if (is_finished.value_or(false)) co_return Status{};
     const bool is_outage = absl::IsUnavailable(is_finished.status()) && services_.sessions.has_excess_loss();
     if (!is_finished.ok() && !is_outage) co_return is_finished.status();
@@ -106,21 +141,91 @@ Task<Status> UndoLog::load_extent(UndoPosition& cursor, KeyBlock* last_block) {
   }
 }
 
-// Writes wait only for the last extent with a key. If that is unreadable, the log continues in the next one (N8).
+Task<Status> UndoLog::load_extent(UndoPosition& cursor, KeyBlock* last_block, uint64_t max_key_block_count) {
+  const auto insert_block = [this](uint64_t block, UndoEntry) { restore_saved_block(block); };
+  const auto scan_some_keys = [&]() -> Task<Result<bool>> {
+    if (cursor.get_key_block_index() >= max_key_block_count) co_return true;
+    co_return co_await scan_keys(cursor, std::nullopt, insert_block, context_.get_io_deadline(), last_block);
+  };
+  co_return co_await repeat_step(scan_some_keys);
+}
+
+Task<Result<uint64_t>> UndoLog::find_unused_block(uint64_t begin, uint64_t end,
+                                                  absl::FunctionRef<uint64_t(uint64_t)> get_address,
+                                                  absl::FunctionRef<bool(uint64_t, const Block&)> is_used) {
+  while (begin < end) {
+    const uint64_t stride = divide_rounding_up(end - begin, kSearchProbeCount + 1);
+    std::vector<uint64_t> addresses;
+    for (uint64_t index = begin + stride - 1; index < end; index += stride) addresses.push_back(get_address(index));
+    std::vector<Block> blocks(addresses.size());
+    const auto store_block = [&](size_t index, const Block& block) { blocks[index] = block; };
+    const Status status = co_await services_.lane.read_blocks(addresses, store_block, context_.get_io_deadline());
+    for (const Block& block : blocks) {
+      if (!block) co_return status;
+      if (!is_used(begin + stride - 1, block)) {
+        end = begin + stride - 1;
+        break;
+      }
+      begin += stride;
+    }
+  }
+  co_return begin;
+}
+
+// No slot is zero, and the blocks between the slots and the key blocks are. A slot whose bytes equal a key block has no
+// zero block before it, so it only makes the extent count as full.
+Task<Result<bool>> UndoLog::search_extent_end(UndoPosition& cursor, KeyBlock& last_block) {
+  if (is_dropped_) co_return absl::NotFoundError("the snapshot is deleted or has expired");
+  const auto pin = pin_extents();
+  const Layout& layout = context_.layout;
+  const uint32_t extent = extents_.at(cursor.extent_index);
+  KeyBlock last_keys;
+  uint64_t key_count = cursor.key_count;
+  const auto has_keys = [&](uint64_t index, const Block& block) {
+    std::optional<KeyBlock> keys =
+        KeyBlock::decode_block({id_, cursor.extent_index, static_cast<uint32_t>(index)}, block);
+    if (!keys || keys->get_key_count() == 0) return false;
+    key_count = index * kUndoKeysPerBlock + keys->get_key_count();
+    last_keys = keys->is_full() ? KeyBlock() : *std::move(keys);
+    return true;
+  };
+  const Result<uint64_t> key_block_count = co_await find_unused_block(
+      cursor.get_key_block_index(), layout.get_extent_block_count() - cursor.slot_count,
+      [&](uint64_t index) { return get_key_block_address(layout, extent, index); }, has_keys);
+  if (!key_block_count.ok()) co_return key_block_count.status();
+  const uint64_t max_slot_count = layout.get_extent_block_count() - *key_block_count;
+  const Result<uint64_t> slot_count = co_await find_unused_block(
+      cursor.slot_count, max_slot_count, [&](uint64_t slot) { return get_slot_address(layout, extent, slot); },
+      [](uint64_t, const Block& block) { return !is_all_zero(block.get_bytes()); });
+  if (!slot_count.ok()) co_return slot_count.status();
+  const bool is_full = *slot_count == max_slot_count;
+  cursor = is_full ? UndoPosition{cursor.extent_index + 1} : UndoPosition{cursor.extent_index, key_count, *slot_count};
+  last_block = is_full ? KeyBlock() : std::move(last_keys);
+  co_return true;
+}
+
+// Writes wait only for the end of the last extent with a key. If that is unreadable, the log continues in the next
+// extent (N8).
 Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
   auto extent_index = static_cast<uint32_t>(extents_.size());
+  bool was_searched = false;
   while (extent_index > 0 && head_ == UndoPosition()) {
     UndoPosition cursor{--extent_index};
-    if (!(co_await load_extent(cursor, &head_block_)).ok()) {
+    Status status = co_await load_extent(cursor, &head_block_, kMaxHeadScanKeyBlockCount);
+    was_searched = status.ok() && cursor.key_count >= kMaxHeadScanKeyBlockCount * kUndoKeysPerBlock &&
+                   head_block_.get_key_count() == 0;
+    if (was_searched) status = co_await repeat_step([&] { return search_extent_end(cursor, head_block_); });
+    if (!status.ok()) {
       head_ = {extent_index + 1};
       head_block_ = {};
-    } else if (cursor.key_count != 0) {
+    } else if (cursor != UndoPosition{extent_index}) {
       head_ = cursor;
     }
   }
   committed_end_ = head_;
   is_loaded_ = true;
   changed_.notify_all();
+  if (was_searched) ++extent_index;
   while (extent_index > 0 && !is_sealed_ && !context_.scope.is_stopped()) {
     UndoPosition cursor{--extent_index};
     (co_await load_extent(cursor, nullptr)).IgnoreError();
@@ -224,7 +329,7 @@ Task<Status> UndoLog::update_index(RequestDeadline deadline) {
   has_uncommitted_keys();
   const auto insert_entry = [this](uint64_t block, UndoEntry entry) { index_.insert_entry(block, entry); };
   for (const UndoPosition end = committed_end_;;) {
-    is_index_used_ = true;
+    index_use_time_ = get_time();
     if (!std::exchange(has_index_timer_, true))
       context_.scope.get_tasks().spawn(release_idle_index(shared_from_this()));
     if (index_end_ >= end) co_return Status{};
@@ -241,12 +346,11 @@ Task<Status> UndoLog::update_index(RequestDeadline deadline) {
     }
     // Concurrent scans insert the same keys in the same order.
     UndoPosition cursor = index_end_;
-    const std::optional<uint64_t> key_count =
-        cursor.extent_index == end.extent_index ? std::optional(end.key_count) : std::nullopt;
     ++index_scan_count_;
-    const Result<bool> is_finished = co_await scan_keys(cursor, key_count, insert_entry, deadline);
+    const Result<bool> is_finished = co_await read_keys(cursor, insert_entry, deadline);
     --index_scan_count_;
-    index_end_ = std::max(index_end_, is_finished.value_or(false) ? UndoPosition{cursor.extent_index + 1} : cursor);
+    index_end_ = std::max(index_end_, cursor);
+    if (!is_finished.value_or(true)) *services_.index_load_time = get_time();
     services_.index_bytes += index_.get_memory_size() - std::exchange(charged_index_size_, index_.get_memory_size());
     changed_.notify_all();
     if (!is_finished.ok()) co_return is_finished.status();
@@ -254,8 +358,15 @@ Task<Status> UndoLog::update_index(RequestDeadline deadline) {
 }
 
 Task<> UndoLog::release_idle_index([[maybe_unused]] std::shared_ptr<UndoLog> self) {
-  while (std::exchange(is_index_used_, false) || index_scan_count_ != 0) {
-    if (!co_await context_.scope.sleep_for(kIndexIdleTimeout)) co_return;
+  while (true) {
+    // A read needs the indexes of several logs, so none of them is idle while another one is loaded.
+    const Duration idle_duration = get_time() - std::max(index_use_time_, *services_.index_load_time);
+    const bool is_kept = !is_dropped_ && charged_index_size_ >= kLargeIndexSize &&
+                         idle_duration < kLargeIndexIdleTimeout &&
+                         services_.index_bytes <= context_.options.max_snapshot_index_bytes / 2;
+    if (idle_duration >= kIndexIdleTimeout && index_scan_count_ == 0 && !is_kept) break;
+    if (!co_await context_.scope.sleep_for(std::max(kIndexIdleTimeout - idle_duration, kIndexMemoryPollInterval)))
+      co_return;
   }
   services_.index_bytes -= std::exchange(charged_index_size_, 0);
   index_ = {};

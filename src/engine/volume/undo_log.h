@@ -21,6 +21,8 @@ struct UndoLogServices {
   Sessions& sessions;
   Lane& lane;
   std::atomic<uint64_t>& index_bytes;  // Of all logs.
+  // When a long load of an index last advanced, in any log of the volume.
+  std::shared_ptr<TimePoint> index_load_time;
   // Queues a request in the volume's stream, so that it commits before the volume's later writes (N1).
   std::function<void(std::shared_ptr<WriteRequest>)> enqueue_request;
   // Commits the log's next extent (V1). With `may_expire`, snapshots expire if there is no space otherwise.
@@ -36,6 +38,8 @@ struct OldBlock {
 // are sealed.
 class UndoLog : public std::enable_shared_from_this<UndoLog> {
  public:
+  using KeyConsumer = absl::FunctionRef<void(uint64_t block, UndoEntry entry)>;
+
   // The extents are zero, unless seal_log() or start_loading() follows at once.
   UndoLog(UndoLogServices services, uint32_t id, std::vector<uint32_t> extents);
   uint32_t get_id() const { return id_; }
@@ -73,14 +77,17 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // a prefix of them.
   Task<Status> update_index(RequestDeadline deadline);
   const UndoIndex& get_index() const { return index_; }
-  // Adds the indexed ones of `blocks` to the saved blocks, which are incomplete for a while after a takeover.
-  void restore_saved_blocks(VolumeBlockRange blocks) {
-    if (!is_sealed_)
-      index_.visit_entries(blocks, [this](uint64_t block, UndoEntry) { saved_blocks_.insert_block(block); });
+  // Passes some committed keys from `cursor` on to `consumer`, in their order, and advances `cursor` over them. Returns
+  // whether no committed key follows. After an error, `cursor` is at the unreadable key.
+  Task<Result<bool>> read_keys(UndoPosition& cursor, KeyConsumer consumer, RequestDeadline deadline);
+  // Whether the key block at `cursor`, for which read_keys() has returned kDataLoss, can never return.
+  Task<bool> is_key_block_lost(UndoPosition cursor, RequestDeadline deadline);
+  // `block` needs no further key. The saved blocks are incomplete for a while after a takeover.
+  void restore_saved_block(uint64_t block) {
+    if (!is_sealed_) saved_blocks_.insert_block(block);
   }
 
  private:
-  using KeyConsumer = absl::FunctionRef<void(uint64_t block, UndoEntry entry)>;
   struct QueuedRequest {
     std::shared_ptr<WriteRequest> request;
     UndoPosition end;
@@ -93,8 +100,16 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // Returns whether the extent has no further key. `last_block` gets the last block with a key.
   Task<Result<bool>> scan_keys(UndoPosition& cursor, std::optional<uint64_t> key_count, KeyConsumer consumer,
                                RequestDeadline deadline, KeyBlock* last_block = nullptr);
-  // Adds the keys of the cursor's extent to `saved_blocks_`, and waits for the end of an outage.
-  Task<Status> load_extent(UndoPosition& cursor, KeyBlock* last_block);
+  // Repeats `step` until it returns true, or an error outside an outage.
+  Task<Status> repeat_step(absl::FunctionRef<Task<Result<bool>>()> step);
+  // Adds the keys of the cursor's extent to `saved_blocks_`, until its end or until `max_key_block_count`.
+  Task<Status> load_extent(UndoPosition& cursor, KeyBlock* last_block, uint64_t max_key_block_count = UINT64_MAX);
+  // Moves `cursor`, which is at the start of a key block, behind the last key of its extent in a few reads.
+  Task<Result<bool>> search_extent_end(UndoPosition& cursor, KeyBlock& last_block);
+  // The first index from `begin` on whose block fails `is_used`, or `end`. No used block follows an unused one.
+  Task<Result<uint64_t>> find_unused_block(uint64_t begin, uint64_t end,
+                                           absl::FunctionRef<uint64_t(uint64_t)> get_address,
+                                           absl::FunctionRef<bool(uint64_t index, const Block&)> is_used);
   Task<> load_keys(std::shared_ptr<UndoLog> self);
   void enqueue_keys(std::vector<BlockWrite> copies);
   Task<> allocate_extent(std::shared_ptr<UndoLog> self, bool may_expire);
@@ -111,6 +126,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   SavedBlocks saved_blocks_;
   UndoIndex index_;
   UndoPosition index_end_;
+  TimePoint index_use_time_;
   uint64_t charged_index_size_ = 0;   // Its part of `index_bytes`.
   size_t index_scan_count_ = 0;       // In progress.
   size_t prefetch_extent_count_ = 0;  // The size of `extents_` at the last allocation ahead.
@@ -121,7 +137,6 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   bool is_allocating_ = false;
   bool has_allocation_failed_ = false;
   bool has_index_timer_ = false;
-  bool is_index_used_ = false;  // Since the timer's last expiry.
   Notifier changed_;
 };
 

@@ -37,6 +37,14 @@ Task<> VolumeState::release_extents(std::vector<uint64_t> volume_extents) {
   changed_.notify_all();
 }
 
+Task<> VolumeState::wait_for_scan_turn(std::atomic<TimePoint>& next_time) {
+  const TimePoint now = get_time();
+  TimePoint scan_time = next_time;
+  while (!next_time.compare_exchange_weak(scan_time, std::max(scan_time, now) + kScanInterval)) {
+  }
+  if (scan_time > now) co_await context_.scope.sleep_for(scan_time - now);
+}
+
 void VolumeState::track_zeroed_extents(const WriteEntry& entry) {
   if (entry.kind == WriteKind::kTrim) return;
   if (entry.kind == WriteKind::kZeros) zero_write_index_.erase_entry(entry.blocks, entry.order);
@@ -98,11 +106,7 @@ Task<> VolumeState::scan_extent(uint64_t volume_extent, TimePoint end_time) {
     if (blocks.get_count() == 0) co_return;
     blocks.end = std::min(blocks.end, blocks.begin + max_block_count);
     const uint64_t change_count = zeroed_extents_.get_change_count(volume_extent);
-    const TimePoint now = get_time();
-    TimePoint scan_time = services_.next_scan_time;
-    while (!services_.next_scan_time.compare_exchange_weak(scan_time, std::max(scan_time, now) + kScanInterval)) {
-    }
-    if (scan_time > now) co_await context_.scope.sleep_for(scan_time - now);
+    co_await wait_for_scan_turn(services_.next_scan_time);
     if (is_ending() || services_.sessions.has_excess_loss() || !lane_.can_verify_blocks()) co_return;
     buffer.resize(blocks.get_count() * kBlockSize);
     // A lost write reads as zeros, and the release would zero the parity that holds it (K9).

@@ -1,16 +1,19 @@
 // Gives each block that has a key since a snapshot its content in that snapshot. These are ordinary writes, so the
-// later snapshots keep their content, and a repetition after a crash changes nothing (N14).
+// later snapshots keep their content, and a repetition after a crash changes nothing (N14). The keys are streamed from
+// the logs, so a rollback needs no index, and no limit of memory can stop it.
 #include <algorithm>
+#include <cstring>
+#include <deque>
 
+#include "engine/volume/first_key_reader.h"
 #include "engine/volume/volume_state.h"
 
 namespace ecvol {
 namespace {
 
-constexpr uint64_t kRollbackWindowBlockCount = 8192;
 constexpr uint64_t kMaxRestoreRangeBlockCount = 64;
 // The blocks that are read and written at once. The volume's lane also serves other tenants.
-constexpr uint64_t kRestoreBatchBlockCount = 512;
+constexpr size_t kRestoreBatchBlockCount = 512;
 
 Status make_unreadable_block_error(uint64_t block) {
   return make_error(ErrorCode::kDataLoss,
@@ -20,6 +23,17 @@ Status make_unreadable_block_error(uint64_t block) {
 
 }  // namespace
 
+struct VolumeState::Rollback {
+  bool has_unread_keys() const { return !saved_keys.is_finished() || !first_keys.is_finished(); }
+
+  uint32_t log_id = 0;
+  // The blocks of these keys need no further one. They come first, because the reserve has no space for duplicates.
+  FirstKeyReader saved_keys{};
+  FirstKeyReader first_keys{};
+  std::deque<std::pair<uint64_t, UndoEntry>> pending_keys{};  // Those of `first_keys` whose block is not restored yet.
+  uint64_t restored_count = 0;
+};
+
 // A write that has failed may still commit, and so may the keys of a write that was given up.
 Task<Status> VolumeState::wait_for_all_keys() {
   const TimePoint deadline = context_.get_io_deadline();
@@ -28,87 +42,140 @@ Task<Status> VolumeState::wait_for_all_keys() {
   co_return co_await wait_for_save(last_save_, deadline);
 }
 
-Task<Result<VolumeState::RollbackWindow>> VolumeState::find_rollback_blocks(uint32_t log_id, uint64_t first_block,
-                                                                            bool accepts_data_loss) {
-  co_await yield_execution();
-  RollbackWindow window{{first_block, std::min(get_size() / kBlockSize, first_block + kRollbackWindowBlockCount)}};
-  window.first_keys.resize(window.blocks.get_count());
-  const auto add_keys = [&](const UndoIndex& index) {
-    const bool is_newest = !undo_logs_.empty() && &index == &undo_logs_.back()->get_index();
-    if (is_newest) undo_logs_.back()->restore_saved_blocks(window.blocks);
-    index.visit_entries(window.blocks, [&](uint64_t block, UndoEntry entry) {
-      std::optional<UndoKind>& first_key = window.first_keys[block - first_block];
-      if (is_newest && first_key) --window.unsaved_count;
-      if (!is_newest && !first_key) ++window.unsaved_count;
-      first_key = first_key.value_or(entry.kind);
-    });
-    return true;
+VolumeState::UndoLogs VolumeState::list_logs_from(uint32_t log_id) const {
+  return {std::ranges::find(undo_logs_, log_id, &UndoLog::get_id), undo_logs_.end()};
+}
+
+// A compaction moves keys into a log that the rollback may have passed, and frees the slots of pending keys (N17).
+Status VolumeState::update_rollback(Rollback& rollback, uint32_t log_id) const {
+  ECVOL_RETURN_IF_ERROR(check_snapshot({log_id}, 0, 0));
+  UndoLogs logs = list_logs_from(log_id);
+  if (logs == rollback.first_keys.get_logs()) return {};
+  auto last_listed = logs.end() - 1;
+  while (std::ranges::binary_search(log_ids_.hidden, (*last_listed)->get_id())) --last_listed;
+  FirstKeyReader saved_keys({last_listed, logs.end()});
+  rollback = {.log_id = log_id, .saved_keys = std::move(saved_keys), .first_keys = FirstKeyReader(std::move(logs))};
+  return {};
+}
+
+Task<Status> VolumeState::read_rollback_keys(Rollback& rollback, bool skips_lost_keys) {
+  FirstKeyReader& reader = rollback.saved_keys.is_finished() ? rollback.first_keys : rollback.saved_keys;
+  const bool is_restored = &reader == &rollback.first_keys;
+  const auto add_key = [&](uint64_t block, UndoEntry entry) {
+    is_restored ? rollback.pending_keys.push_back({block, entry})
+                : reader.get_logs().back()->restore_saved_block(block);
   };
-  const Status status = co_await visit_undo_indexes({log_id}, add_keys, context_.get_io_deadline());
-  if (!status.ok() && !(absl::IsDataLoss(status) && accepts_data_loss)) co_return status;
-  // An unreadable key may belong to any block.
-  if (!status.ok()) std::ranges::fill(window.first_keys, UndoKind::kLost);
-  co_return window;
+  const Status status = co_await reader.read_keys(add_key, context_.get_io_deadline());
+  if (rollback.saved_keys.is_finished()) rollback.saved_keys = {};
+  // update_rollback() tells whether the snapshot is gone, or only a merged log.
+  if (absl::IsNotFound(status)) co_return Status{};
+  if (!absl::IsDataLoss(status) || !skips_lost_keys) co_return status;
+  if (!co_await reader.try_skip_lost_keys(context_.get_io_deadline())) co_return status;
+  if (is_restored) {
+    context_.emit_event(EventSeverity::kCritical, "rollback_incomplete",
+                        "the rollback of volume_id={} skips discarded keys, so their blocks keep a later content: {}",
+                        id_, get_message(status));
+  }
+  co_return Status{};
 }
 
 Task<Result<uint64_t>> VolumeState::prepare_rollback(uint32_t log_id, bool accepts_data_loss) {
-  restored_block_count_ = 0;
+  rollback_ = nullptr;
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_all_keys());
+  Rollback rollback;
   uint64_t unsaved_count = 0;
-  for (uint64_t block = 0; block < get_size() / kBlockSize; block += kRollbackWindowBlockCount) {
-    const Result<RollbackWindow> window = co_await find_rollback_blocks(log_id, block, /*accepts_data_loss=*/false);
-    if (!window.ok()) co_return window.status();
-    const auto lost_key = std::ranges::find(window->first_keys, UndoKind::kLost);
-    if (lost_key != window->first_keys.end() && !accepts_data_loss)
-      co_return make_unreadable_block_error(block + (lost_key - window->first_keys.begin()));
-    unsaved_count += window->unsaved_count;
+  while (true) {
+    ECVOL_CO_RETURN_IF_ERROR(update_rollback(rollback, log_id));
+    if (rollback.restored_count == 0) unsaved_count = 0;
+    for (const auto& [block, entry] : rollback.pending_keys) {
+      if (entry.kind == UndoKind::kLost && !accepts_data_loss) co_return make_unreadable_block_error(block);
+      if (!undo_logs_.back()->get_saved_blocks().contains(block)) ++unsaved_count;
+    }
+    rollback.restored_count += std::exchange(rollback.pending_keys, {}).size();
+    if (!rollback.has_unread_keys()) co_return count_undo_extents(context_.layout, unsaved_count);
+    ECVOL_CO_RETURN_IF_ERROR(co_await read_rollback_keys(rollback, /*skips_lost_keys=*/false));
   }
-  co_return count_undo_extents(context_.layout, unsaved_count);
 }
 
-Task<Status> VolumeState::restore_range(uint32_t log_id, VolumeBlockRange blocks, bool accepts_data_loss) {
-  const uint64_t offset = blocks.begin * kBlockSize;
-  std::vector<uint8_t> content(blocks.get_count() * kBlockSize);
-  // The first key of a block that a resize has added is kZero.
-  const Status status = co_await read_snapshot({log_id, get_size()}, offset, content, {});
-  if (absl::IsDataLoss(status) && services_.is_map_complete) {
-    if (blocks.get_count() == 1) {
-      co_return accepts_data_loss ? co_await write_zeroes(offset, kBlockSize, {})
-                                  : make_unreadable_block_error(blocks.begin);
-    }
-    for (uint64_t block = blocks.begin; block < blocks.end; ++block)
-      ECVOL_CO_RETURN_IF_ERROR(co_await restore_range(log_id, {block, block + 1}, accepts_data_loss));
-    co_return Status{};
+Task<Result<std::vector<OldBlock>>> VolumeState::read_restored_blocks(const Rollback& rollback,
+                                                                      bool accepts_data_loss) {
+  const auto read_entry = enter_read_epoch();
+  const auto pin = rollback.first_keys.get_logs().front()->pin_extents();
+  std::vector<OldBlock> blocks(std::min(rollback.pending_keys.size(), kRestoreBatchBlockCount));
+  std::vector<size_t> copy_indexes;
+  std::vector<uint64_t> addresses;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const auto& [block, entry] = rollback.pending_keys[index];
+    blocks[index].key = {block, entry.kind};
+    if (entry.kind != UndoKind::kCopy) continue;
+    copy_indexes.push_back(index);
+    addresses.push_back(entry.address);
   }
-  ECVOL_CO_RETURN_IF_ERROR(status);
-  if (is_all_zero(content)) co_return co_await write_zeroes(offset, content.size(), {});
+  const auto store_copy = [&](size_t index, const Block& content) { blocks[copy_indexes[index]].content = content; };
+  const Status status = co_await lane_.read_blocks(addresses, store_copy, context_.get_io_deadline());
+  if (!status.ok() && !absl::IsDataLoss(status)) co_return status;
+  std::ranges::sort(blocks, {}, [](const OldBlock& block) { return block.key.block; });
+  for (const OldBlock& block : blocks) {
+    if (block.key.kind != UndoKind::kZero && !block.content && !accepts_data_loss)
+      co_return co_await confirm_error(make_unreadable_block_error(block.key.block));
+  }
+  co_return blocks;
+}
+
+Task<Status> VolumeState::restore_range(std::span<const OldBlock> blocks) {
+  const uint64_t offset = blocks.front().key.block * kBlockSize;
+  if (!blocks.front().content) co_return co_await write_zeroes(offset, blocks.size() * kBlockSize, {});
+  std::vector<uint8_t> content(blocks.size() * kBlockSize);
+  for (size_t index = 0; index < blocks.size(); ++index)
+    std::memcpy(&content[index * kBlockSize], blocks[index].content.data(), kBlockSize);
   co_return co_await write_bytes(offset, content, {});
 }
 
 Task<Result<uint64_t>> VolumeState::restore_blocks(uint32_t log_id, bool accepts_data_loss, TimePoint end_time) {
   const uint64_t max_count = std::min<uint64_t>(kMaxRestoreRangeBlockCount, context_.layout.max_request_block_count);
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_all_keys());
-  while (restored_block_count_ < get_size() / kBlockSize) {
-    const Result<RollbackWindow> window =
-        co_await find_rollback_blocks(log_id, restored_block_count_, accepts_data_loss);
-    if (!window.ok()) co_return window.status();
-    const auto has_key = [&](uint64_t block) {
-      return block < window->blocks.end && window->first_keys[block - window->blocks.begin].has_value();
-    };
-    for (uint64_t block = window->blocks.begin; block < window->blocks.end;) {
-      std::vector<Task<Status>> ranges;
-      for (uint64_t count = 0; count < kRestoreBatchBlockCount && block < window->blocks.end;) {
-        const uint64_t begin = block++;
-        if (!has_key(begin)) continue;
-        while (block - begin < max_count && has_key(block)) ++block;
-        ranges.push_back(restore_range(log_id, {begin, block}, accepts_data_loss));
-        count += block - begin;
-      }
-      ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(ranges)));
-      restored_block_count_ = block;
-      if (get_time() >= end_time) co_return get_size() - block* kBlockSize;
+  if (!rollback_) rollback_ = std::make_shared<Rollback>();
+  Rollback& rollback = *rollback_;
+  if (rollback.log_id == log_id && rollback.first_keys.get_logs().empty()) co_return 0;
+  for (bool has_advanced = false;; has_advanced = true) {
+    ECVOL_CO_RETURN_IF_ERROR(update_rollback(rollback, log_id));
+    if (rollback.pending_keys.empty() && !rollback.has_unread_keys()) break;
+    if (has_advanced && get_time() >= end_time)
+      co_return std::max<uint64_t>(get_size() - rollback.restored_count * kBlockSize, kBlockSize);
+    if (rollback.pending_keys.size() < kRestoreBatchBlockCount && rollback.has_unread_keys()) {
+      const Status status = co_await read_rollback_keys(rollback, accepts_data_loss);
+      if (!absl::IsDataLoss(status)) ECVOL_CO_RETURN_IF_ERROR(status);
+      if (status.ok()) continue;
+      co_return co_await confirm_error(make_error(
+          ErrorCode::kDataLoss,
+          "{}; repeat the rollback when its disks have returned. Otherwise, after `ecvol bad-block discard`, "
+          "--accept-data-loss leaves a later content in the blocks of these keys",
+          get_message(status)));
     }
+    const Result<std::vector<OldBlock>> blocks = co_await read_restored_blocks(rollback, accepts_data_loss);
+    if (!blocks.ok()) co_return blocks.status();
+    std::vector<Task<Status>> ranges;
+    for (size_t begin = 0, end = 1; end <= blocks->size(); ++end) {
+      const OldBlock& last = (*blocks)[end - 1];
+      if (end < blocks->size() && end - begin < max_count && (*blocks)[end].key.block == last.key.block + 1 &&
+          !(*blocks)[end].content == !last.content) {
+        continue;
+      }
+      ranges.push_back(restore_range(std::span(*blocks).subspan(begin, end - begin)));
+      begin = end;
+    }
+    ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(ranges)));
+    rollback.pending_keys.erase(rollback.pending_keys.begin(), rollback.pending_keys.begin() + std::ssize(*blocks));
+    rollback.restored_count += blocks->size();
   }
+  // A journal record that is lost after the end would leave mixed content (J13). A damaged row is not awaited.
+  const auto is_row_awaited = [](uint64_t) { return false; };
+  if (rollback.restored_count != 0 && !co_await lane_.wait_until_trimmed(context_.get_io_deadline(), is_row_awaited)) {
+    if (context_.scope.is_stopped() || are_writes_blocked()) co_return context_.make_wait_error("the destage");
+    co_return kBlockSize;
+  }
+  // The other volumes of the group may need further calls.
+  rollback = {.log_id = log_id};
   co_return 0;
 }
 

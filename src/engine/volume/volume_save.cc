@@ -38,7 +38,7 @@ void VolumeState::add_undo_log(uint32_t log_id, std::vector<uint32_t> extents) {
   const auto allocate_log_extent = [this, log_id](bool may_expire) {
     return services_.allocate_log_extent(log_id, may_expire);
   };
-  UndoLogServices services{context_,        services_.sessions, lane_, services_.snapshot_index_bytes,
+  UndoLogServices services{context_,        services_.sessions, lane_, services_.snapshot_index_bytes, index_load_time_,
                            enqueue_request, allocate_log_extent};
   undo_logs_.push_back(std::make_shared<UndoLog>(std::move(services), log_id, std::move(extents)));
 }
@@ -50,9 +50,15 @@ void VolumeState::load_undo_logs(UndoLogIds ids, const std::map<uint32_t, std::v
     add_undo_log(log_id, extents);
   }
   if (!undo_logs_.empty()) undo_logs_.back()->start_loading();
+  if (!log_ids_.readable.empty()) request_lost_block_scan();
 }
 
 void VolumeState::set_undo_logs(UndoLogIds ids) {
+  for (const uint32_t log_id : log_ids_.readable) {
+    if (!std::ranges::binary_search(ids.readable, log_id)) services_.lost_snapshot_blocks.set_blocks(log_id, {});
+  }
+  // The log of a new snapshot has had keys since its cut.
+  const bool needs_scan = has_lost_keys_ && !std::ranges::includes(log_ids_.readable, ids.readable);
   log_ids_ = std::move(ids);
   std::erase_if(undo_logs_, [this](const std::shared_ptr<UndoLog>& log) {
     if (std::ranges::binary_search(log_ids_.listed, log->get_id())) return false;
@@ -61,6 +67,7 @@ void VolumeState::set_undo_logs(UndoLogIds ids) {
     return true;
   });
   ECVOL_CHECK(undo_logs_.empty() || undo_logs_.back()->accepts_keys(), id_);
+  if (needs_scan) request_lost_block_scan();
 }
 
 Task<> VolumeState::wait_for_extent_users() {
@@ -165,12 +172,15 @@ Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBl
     for (uint64_t block = blocks.begin;
          (block = find_unsaved_block(*log, {block, part_end}, skipped_blocks)) < part_end;)
       unsaved_blocks.push_back(block++);
-    Result<std::vector<OldBlock>> old_blocks = log->get_id() < log_ids_.first_content_id
-                                                   ? make_keys_without_content(unsaved_blocks)
-                                                   : co_await read_old_blocks(std::move(unsaved_blocks), deadline);
+    const bool needs_content = log->get_id() >= log_ids_.first_content_id;
+    Result<std::vector<OldBlock>> old_blocks = needs_content
+                                                   ? co_await read_old_blocks(std::move(unsaved_blocks), deadline)
+                                                   : make_keys_without_content(unsaved_blocks);
     if (!old_blocks.ok()) co_return old_blocks.status();
     if (previous_part) ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(previous_part, deadline));
-    ECVOL_CO_RETURN_IF_ERROR(co_await append_old_blocks(*log, *old_blocks, deadline));
+    const Status status = co_await append_old_blocks(*log, *old_blocks, deadline);
+    if (needs_content) report_lost_blocks(*old_blocks);
+    ECVOL_CO_RETURN_IF_ERROR(status);
     previous_part = last_save_;
   }
   co_return Status{};
@@ -201,51 +211,80 @@ Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uin
     if (blocks.size() == kSavePartBlockCount) co_await yield_execution();
     co_return old_blocks;
   }
-  const size_t size = (blocks.back() + 1 - blocks.front()) * kBlockSize;
-  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(size);
-  if ((co_await read_part(blocks.front() * kBlockSize, {buffer.get(), size}, deadline, ReadMode::kRewrite)).ok()) {
-    for (const uint64_t block : blocks)
-      old_blocks.push_back(make_old_block(block, &buffer[(block - blocks.front()) * kBlockSize]));
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(blocks.size() * kBlockSize);
+  // A block that has a key already must not fail the write, so each run of `blocks` has its own read.
+  std::vector<Task<Status>> run_reads;
+  for (size_t begin = 0, end = 1; end <= blocks.size(); ++end) {
+    if (end < blocks.size() && blocks[end] == blocks[end - 1] + 1) continue;
+    const MutableBytes run{&buffer[begin * kBlockSize], (end - begin) * kBlockSize};
+    run_reads.push_back(read_part(blocks[std::exchange(begin, end)] * kBlockSize, run, deadline, ReadMode::kRewrite));
+  }
+  const Status status =
+      co_await (run_reads.size() == 1 ? std::move(run_reads.front()) : run_all_checked(std::move(run_reads)));
+  if (status.ok()) {
+    for (size_t index = 0; index < blocks.size(); ++index)
+      old_blocks.push_back(make_old_block(blocks[index], &buffer[index * kBlockSize]));
     co_return old_blocks;
   }
-  if (services_.sessions.try_expire_request(deadline, get_time(), /*is_blocked=*/false))
-    co_return context_.make_wait_error("the old content of a block");
+  if (!absl::IsDataLoss(status)) co_return status;
   std::vector<Task<Result<OldBlock>>> reads;
   reads.reserve(blocks.size());
-  for (const uint64_t block : blocks) reads.push_back(read_old_block(block, deadline.time));
+  for (const uint64_t block : blocks) reads.push_back(read_old_block(block, deadline));
   for (Result<OldBlock>& block : co_await run_all(std::move(reads))) {
     if (!block.ok()) co_return block.status();
     old_blocks.push_back(*std::move(block));
   }
-  const auto lost_count =
-      std::ranges::count(old_blocks, UndoKind::kLost, [](const OldBlock& old) { return old.key.kind; });
-  if (lost_count != 0) {
-    context_.emit_event(EventSeverity::kWarning, "snapshot_block_lost",
-                        "{} unreadable blocks of volume_id={} at offset={} length={} are overwritten, so they stay "
-                        "unreadable in its snapshots",
-                        lost_count, id_, blocks.front() * kBlockSize, size);
-  }
   co_return old_blocks;
 }
 
-// Outside an outage, the write would succeed without a snapshot. So only the snapshot's block fails (N10).
-Task<Result<OldBlock>> VolumeState::read_old_block(uint64_t block, TimePoint deadline) {
+void VolumeState::report_lost_blocks(std::span<const OldBlock> blocks) {
+  const auto is_lost = [](const OldBlock& block) { return block.key.kind == UndoKind::kLost; };
+  const auto first = std::ranges::find_if(blocks, is_lost);
+  if (first == blocks.end()) return;
+  context_.emit_event(EventSeverity::kWarning, "snapshot_block_lost",
+                      "{} discarded blocks of volume_id={} from offset={} on are overwritten, so they stay unreadable "
+                      "in its snapshots",
+                      std::ranges::count_if(blocks, is_lost), id_, first->key.block * kBlockSize);
+  has_lost_keys_ = true;
+  request_lost_block_scan();
+}
+
+// A bad block may return until the operator discards it, so it blocks the write like any damage beyond p (N10).
+Task<Result<OldBlock>> VolumeState::read_old_block(uint64_t block, RequestDeadline deadline) {
   Sessions& sessions = services_.sessions;
-  const auto is_outage = [&] { return sessions.has_excess_loss() || sessions.is_failing_fast(); };
   const Block content = Block::allocate();
   while (true) {
-    const bool was_outage = is_outage();
-    const std::vector<SessionId> session_ids = sessions.list_session_ids();
-    BlockageRecord blockage;  // Of this block alone. An earlier outage also lets the read of an intact one expire.
-    const Status status =
-        co_await read_part(block * kBlockSize, content.get_bytes(), {deadline, &blockage}, ReadMode::kRewrite);
+    const Status status = co_await read_part(block * kBlockSize, content.get_bytes(), deadline, ReadMode::kRewrite);
     if (status.ok()) co_return make_old_block(block, content.data());
-    ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
-    if (!absl::IsDataLoss(status) && is_outage()) co_return status;
-    if (!absl::IsDataLoss(status) && (was_outage || session_ids != sessions.list_session_ids())) continue;
-    if (!absl::IsDataLoss(status) && blockage.is_empty()) co_return status;
-    co_return OldBlock{{block, UndoKind::kLost}, {}};
+    if (!absl::IsDataLoss(status)) co_return status;
+    if (co_await is_old_block_discarded(block, deadline)) co_return OldBlock{{block, UndoKind::kLost}, {}};
+    const TimePoint now = get_time();
+    deadline.add_blockage(now);
+    const Duration delay =
+        std::min(get_rejournal_interval(context_.options), sessions.get_wake_time(deadline, now) - now);
+    if (sessions.is_failing_fast() || sessions.try_expire_request(deadline, now, /*is_blocked=*/true) ||
+        !co_await context_.scope.sleep_for(delay)) {
+      co_return context_.make_wait_error(
+          fmt::format("the bad block at offset={}, which a snapshot needs; its disks have to return unless `ecvol "
+                      "bad-block discard` gives it up, or `bad-block resolve` chooses one of two values",
+                      block * kBlockSize));
+    }
   }
+}
+
+// A clone reads its template's block only if its own one is zero (V12).
+Task<bool> VolumeState::is_old_block_discarded(uint64_t block, RequestDeadline deadline) {
+  const auto read_entry = enter_read_epoch();
+  const auto [address, template_address] = extent_map_.find_block(block);
+  if (address && template_address) {
+    const Block content = Block::allocate();
+    const Status status = co_await read_part(block * kBlockSize, content.get_bytes(), deadline, ReadMode::kStored);
+    if (status.ok() && is_all_zero(content.get_bytes())) co_return co_await lane_.is_block_discarded(*template_address);
+    if (!absl::IsDataLoss(status)) co_return false;
+  }
+  const std::optional<uint64_t> bad_address = address ? address : template_address;
+  if (!bad_address) co_return false;
+  co_return co_await lane_.is_block_discarded(*bad_address);
 }
 
 Task<Status> VolumeState::save_trimmed_blocks(WriteEntries::iterator entry, RequestDeadline deadline) {

@@ -1,6 +1,8 @@
 // One volume's extent map and requests.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <list>
 #include <map>
@@ -10,6 +12,7 @@
 #include "base/range_index.h"
 #include "engine/lane/lane.h"
 #include "engine/volume/extent_map.h"
+#include "engine/volume/lost_snapshot_blocks.h"
 #include "engine/volume/overdue_writes.h"
 #include "engine/volume/stored_trim.h"
 #include "engine/volume/undo_log.h"
@@ -60,6 +63,8 @@ struct VolumeServices {
   std::atomic<bool> is_closed = false;                     // The controller answers no more requests.
   alignas(64) std::atomic<uint64_t> dirty_zero_bytes = 0;  // Of the requests that have passed a zeroing queue.
   std::atomic<TimePoint> next_scan_time{};                 // Limits the rate of all volumes' scan_extent() together.
+  std::atomic<TimePoint> next_key_scan_time{};             // The same for find_lost_blocks().
+  LostSnapshotBlocks lost_snapshot_blocks{};
 };
 
 // Belongs to the lane's executor, except for the methods that say otherwise.
@@ -124,7 +129,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Result<std::vector<ChangeRun>>> get_snapshot_changes(SnapshotId snapshot, uint32_t earlier_log_id,
                                                             uint64_t offset, uint64_t length);
   // No tenant has the volume open during these two. The first returns the extents that the logs may need for the
-  // second, which writes the snapshot's blocks until `end_time` and returns the bytes that remain.
+  // second, which writes the snapshot's blocks until `end_time` and returns a bound on the bytes that remain.
   Task<Result<uint64_t>> prepare_rollback(uint32_t log_id, bool accepts_data_loss);
   Task<Result<uint64_t>> restore_blocks(uint32_t log_id, bool accepts_data_loss, TimePoint end_time);
   // Appends the keys that an older snapshot needs from a hidden log to the log before it. With true, they are
@@ -283,6 +288,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Takes each write when it ends.
   void track_zeroed_extents(const WriteEntry& entry);
   Task<> release_zeroed_extents(std::shared_ptr<VolumeState> self);
+  // Lets one step of a background scan start in each interval, among all volumes that share `next_time`.
+  Task<> wait_for_scan_turn(std::atomic<TimePoint>& next_time);
   // Reads the blocks that are not known to be zero, until one is not or until `end_time`.
   Task<> scan_extent(uint64_t volume_extent, TimePoint end_time);
 
@@ -299,7 +306,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> save_trimmed_blocks(WriteEntries::iterator entry, RequestDeadline deadline);
   // `blocks` ascend.
   Task<Result<std::vector<OldBlock>>> read_old_blocks(std::vector<uint64_t> blocks, RequestDeadline deadline);
-  Task<Result<OldBlock>> read_old_block(uint64_t block, TimePoint deadline);
+  Task<Result<OldBlock>> read_old_block(uint64_t block, RequestDeadline deadline);
+  // Whether the operator has given up the stored block that makes a read of `block` fail.
+  Task<bool> is_old_block_discarded(uint64_t block, RequestDeadline deadline);
+  void report_lost_blocks(std::span<const OldBlock> blocks);
   // Ends early if the log is sealed or dropped.
   Task<Status> append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, RequestDeadline deadline);
 
@@ -320,15 +330,25 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Result<NeededKeys>> find_needed_keys(const UndoLogs& logs, uint64_t first_block);
   Task<Status> move_keys(const UndoLogs& logs, std::span<const NeededKeys::value_type> keys);
 
+  // volume_lost_blocks.cc.
+  void request_lost_block_scan();
+  // Repeats `read_some_keys` until it returns true, the log is dropped or the result is no longer needed.
+  Task<> scan_log(const UndoLog& log, absl::FunctionRef<Task<Result<bool>>()> read_some_keys);
+  Task<> update_lost_blocks(std::shared_ptr<UndoLog> log, absl::btree_set<uint64_t>& blocks);
+  Task<> find_lost_blocks(std::shared_ptr<VolumeState> self);
+
   // volume_rollback.cc.
-  struct RollbackWindow {
-    VolumeBlockRange blocks;
-    std::vector<std::optional<UndoKind>> first_keys{};  // For each of `blocks`, from the snapshot's log on.
-    uint64_t unsaved_count = 0;                         // Of those with a key, but none in the newest log.
-  };
+  struct Rollback;
   Task<Status> wait_for_all_keys();
-  Task<Result<RollbackWindow>> find_rollback_blocks(uint32_t log_id, uint64_t first_block, bool accepts_data_loss);
-  Task<Status> restore_range(uint32_t log_id, VolumeBlockRange blocks, bool accepts_data_loss);
+  // The log `log_id` and the later ones.
+  UndoLogs list_logs_from(uint32_t log_id) const;
+  // Starts `rollback` anew if its logs have changed.
+  Status update_rollback(Rollback& rollback, uint32_t log_id) const;
+  Task<Status> read_rollback_keys(Rollback& rollback, bool skips_lost_keys);
+  // Reads the content of the first pending keys. It is null for zeros.
+  Task<Result<std::vector<OldBlock>>> read_restored_blocks(const Rollback& rollback, bool accepts_data_loss);
+  // `blocks` are consecutive, and either all or none of them have content.
+  Task<Status> restore_range(std::span<const OldBlock> blocks);
 
   VolumeServices& services_;
   Context& context_;
@@ -354,9 +374,13 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   UndoLogIds log_ids_;
   std::shared_ptr<WriteRequest> last_save_;  // The last request of a log in `stream_`.
   uint64_t cut_count_ = 0;
-  uint64_t restored_block_count_ = 0;  // The blocks below it are as in the snapshot of the rollback.
+  std::shared_ptr<Rollback> rollback_;  // The progress of restore_blocks() in this term, or null.
+  const std::shared_ptr<TimePoint> index_load_time_ = std::make_shared<TimePoint>();  // See UndoLogServices.
   bool is_cut_prepared_ = false;
-  bool is_held_ = false;  // By a cut.
+  bool is_held_ = false;        // By a cut.
+  bool has_lost_keys_ = false;  // A log that a snapshot reads has had one in this term.
+  bool is_lost_block_scan_requested_ = false;
+  bool is_scanning_lost_blocks_ = false;
   OverdueWrites overdue_writes_;
   WriteEntries entries_;  // In arrival order.
   WriteIndex entry_index_;

@@ -1,0 +1,112 @@
+// A snapshot loses a block only if the operator has discarded it (N10).
+#include "engine/session/expiry_rule.h"
+#include "simulator/discard_bad_blocks.h"
+#include "simulator/snapshot_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+void discard_row(SnapshotSet& set, Home home) {
+  set.damage_row(home);
+  set.complete_scrub();
+  ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  set.clear_read_faults();
+}
+
+void end_damage(SnapshotSet& set) {
+  set.clear_read_faults();
+  set.complete_scrub();
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count == 0; });
+}
+
+// The parameters are whether the request is a trim, its length, and whether a scrub has listed the bad block before it.
+class TransientDamageTest : public testing::TestWithParam<std::tuple<bool, uint64_t, bool>> {
+ protected:
+  TransientDamageTest() {
+    set.create_snapshot(set.volume, "s");
+    set.damage_row(set.find_home(set.volume, 0));
+    if (std::get<2>(GetParam())) set.complete_scrub();
+  }
+
+  SnapshotSet set;
+  const Request request{std::get<0>(GetParam()) ? RequestType::kWriteZeroes : RequestType::kWrite, 0,
+                        std::get<1>(GetParam())};
+};
+INSTANTIATE_TEST_SUITE_P(Writes, TransientDamageTest,
+                         testing::Combine(testing::Values(false), testing::Values(kBlockSize, SnapshotSet::kExtentSize),
+                                          testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Trims, TransientDamageTest,
+                         testing::Combine(testing::Values(true),
+                                          testing::Values(3 * kBlockSize, SnapshotSet::kVolumeSize), testing::Bool()));
+
+TEST_P(TransientDamageTest, FailsTheWriteInTimeAndKeepsTheBlock) {
+  const SnapshotSet::PendingStatus write = set.start_request(set.volume, request);
+  set.run_for(get_min_expiry_age(set.get_cluster().get_options().engine.io_timeout) - 5ms);
+  EXPECT_FALSE(write->has_value());
+  set.run_for(20ms);
+  ASSERT_TRUE(write->has_value());
+  EXPECT_EQ(write->value().code(), ErrorCode::kUnavailable);
+  end_damage(set);
+  set.require_ok(set.send_request(set.volume, request));
+  EXPECT_EQ(set.count_events("snapshot_block_lost"), 0);
+  set.verify_set();
+}
+
+TEST_P(TransientDamageTest, DelaysTheWriteUntilTheBlockReturns) {
+  const SnapshotSet::PendingStatus write = set.start_request(set.volume, request);
+  set.run_for(200ms);
+  set.clear_read_faults();
+  set.require_ok(set.wait_for_status(write));
+  end_damage(set);
+  set.verify_set();
+}
+
+TEST(SnapshotContentTest, BadBlockThatHasAKeyFailsNoWrite) {
+  SnapshotSet set;
+  set.create_snapshot(set.volume, "s");
+  // The row of block 1 also has the blocks 3, 5 and 7.
+  for (const uint64_t block : {1, 3, 5, 7}) set.require_ok(set.write_blocks(set.volume, block));
+  set.wait_until_destaged();
+  set.damage_row(set.find_home(set.volume, 1));
+  set.require_ok(set.write_blocks(set.volume, 0, 8));
+  end_damage(set);
+  set.verify_set();
+}
+
+TEST(SnapshotContentTest, DiscardedBlockFailsInTheSnapshotAndNotTheWrite) {
+  SnapshotSet set;
+  VolumeModel& snapshot = set.create_snapshot(set.volume, "s");
+  discard_row(set, set.find_home(set.volume, 0));
+  set.require_ok(set.write_blocks(set.volume, 0, 8));
+  EXPECT_EQ(set.count_events("snapshot_block_lost"), 1);
+  set.restart_controller();
+  expect_error(set.read_blocks(snapshot, 0), ErrorCode::kDataLoss, "offset 0");
+  set.require_ok(set.read_blocks(snapshot, 1));
+  set.require_ok(set.read_blocks(snapshot, 5, 60));
+  set.require_ok(set.read_blocks(set.volume, 0, 64));
+}
+
+TEST(SnapshotContentTest, DiscardedBlockOfATemplateCountsOnlyIfTheCloneReadsIt) {
+  SnapshotSet set;
+  const Home template_home = set.find_home(set.volume, 0);
+  set.require_ok(set.freeze_volume(set.volume));
+  VolumeModel& sharing_clone = set.clone_volume(set.volume, "sharing");
+  VolumeModel& written_clone = set.clone_volume(set.volume, "written");
+  set.require_ok(set.write_blocks(written_clone, 0));
+  set.wait_until_destaged();
+  const Home own_home = set.find_home(written_clone, 0);
+  const std::vector<VolumeModel*> snapshots = set.create_snapshots("s", {&sharing_clone, &written_clone});
+  discard_row(set, template_home);
+  set.damage_row(own_home);
+  set.complete_scrub();
+
+  set.require_ok(set.write_blocks(sharing_clone, 0));
+  expect_error(set.read_blocks(*snapshots[0], 0), ErrorCode::kDataLoss, "offset 0");
+  EXPECT_EQ(set.write_blocks(written_clone, 0).code(), ErrorCode::kUnavailable);
+  set.clear_read_faults();
+  set.require_ok(set.write_blocks(written_clone, 0));
+  set.require_ok(set.read_blocks(*snapshots[1], 0));
+}
+
+}  // namespace
+}  // namespace ecvol::simulator

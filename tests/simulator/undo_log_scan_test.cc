@@ -1,0 +1,113 @@
+// The cost of reading an undo log's keys: at a takeover, and for the index of a snapshot.
+#include "simulator/snapshot_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// Its extents have 256 blocks. Each of the volume's has data in its first block, so a trim adds one copy and 256 keys.
+class LargeLogSet : public TestSet {
+ public:
+  static constexpr uint64_t kExtentBlockCount = 256;
+
+  static ClusterOptions enlarge_extents(ClusterOptions options, uint64_t extent_count) {
+    options.format.extent_stripe_count = 32;
+    options.stripe_area_size = (extent_count + 40) * 256 * kKiB;
+    return options;
+  }
+  explicit LargeLogSet(uint64_t extent_count, const ClusterOptions& options = SnapshotSet::make_options())
+      : TestSet(enlarge_extents(options, extent_count)) {
+    require_ok(call(get_controller().create_volume("db", extent_count * kExtentBlockCount * kBlockSize)));
+    for (uint64_t index = 0; index < extent_count; ++index) write_block(index * kExtentBlockCount, 1);
+  }
+  void write_block(uint64_t block, uint8_t value) {
+    const std::vector<uint8_t> content(kBlockSize, value);
+    require_ok(call(call(get_controller().open_volume("db")).value()->write_bytes(block * kBlockSize, content)));
+  }
+  void trim_extents(uint64_t begin, uint64_t end) {
+    const uint64_t extent_size = kExtentBlockCount * kBlockSize;
+    const std::shared_ptr<Volume> handle = call(get_controller().open_volume("db")).value();
+    require_ok(call(handle->write_zeroes(begin * extent_size, (end - begin) * extent_size)));
+  }
+  void take_snapshot(const std::string& name) { require_ok(call(get_controller().create_snapshots(name, {"db"}, 1))); }
+  uint8_t read_first_byte(const std::string& name, uint64_t block) {
+    std::vector<uint8_t> content(kBlockSize);
+    const std::shared_ptr<Volume> handle = call(get_controller().open_snapshot("db", name)).value();
+    require_ok(call(handle->read_bytes(block * kBlockSize, content)));
+    return content.front();
+  }
+  void delay_reads(Duration delay) {
+    set_delay_function([=, this](const OperationInfo& info) {
+      return !info.is_write() && is_in_volume_area(info) ? delay : Duration();
+    });
+  }
+};
+
+// With 170 trimmed extents, their copies and 86 key blocks fill the log's first extent exactly.
+class TakeoverSearchTest : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(TrimmedExtents, TakeoverSearchTest, testing::Values(127, 128, 150, 169, 170));
+
+TEST_P(TakeoverSearchTest, LogContinuesBehindItsLastKeyAndSlot) {
+  const uint64_t trimmed_count = GetParam();
+  LargeLogSet set(trimmed_count + 1);
+  set.take_snapshot("s");
+  set.trim_extents(0, trimmed_count);
+  set.wait_until([](const SetStatus& status) { return status.freeing_bytes == 0; });
+  set.wait_until_destaged();
+  const uint64_t snapshot_bytes = set.get_status().snapshot_bytes;
+  set.restart_controller();
+  set.write_block(trimmed_count * LargeLogSet::kExtentBlockCount, 2);
+  EXPECT_EQ(set.get_status().snapshot_bytes, snapshot_bytes);
+  set.restart_controller();
+  for (uint64_t index = 0; index <= trimmed_count; ++index) {
+    ASSERT_EQ(set.read_first_byte("s", index * LargeLogSet::kExtentBlockCount), 1) << index;
+    ASSERT_EQ(set.read_first_byte("s", index * LargeLogSet::kExtentBlockCount + 1), 0) << index;
+  }
+}
+
+TEST(UndoLogScanTest, FirstWriteAfterATakeoverReadsFewKeyBlocks) {
+  constexpr uint64_t kTrimmedCount = 500;
+  constexpr Duration kReadDelay = 10ms;
+  LargeLogSet set(kTrimmedCount + 1);
+  set.take_snapshot("s");
+  set.require_ok(set.call(set.get_controller().delete_snapshots("s", {"db"}, /*keeps_bookmarks=*/true)));
+  set.trim_extents(0, kTrimmedCount);
+  set.wait_until([](const SetStatus& status) { return status.freeing_bytes == 0; });
+  set.wait_until_destaged();
+  set.delay_reads(kReadDelay);
+  set.restart_controller();
+  const TimePoint start_time = set.get_scheduler().get_time();
+  set.write_block(kTrimmedCount * LargeLogSet::kExtentBlockCount, 2);
+  // The extent has 252 key blocks.
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, 16 * kReadDelay);
+  set.set_delay_function(nullptr);
+}
+
+TEST(UndoLogScanTest, IndexStaysWhileThoseOfTheLaterLogsAreLoaded) {
+  constexpr uint64_t kLogCount = 12;
+  constexpr uint64_t kExtentsPerLog = 40;
+  ClusterOptions options = SnapshotSet::make_options();
+  options.engine.io_timeout = 20s;
+  options.engine.absence_timeout = 10s;
+  options.engine.spare_timeout = 60s;
+  options.engine.lease_duration = 5s;
+  LargeLogSet set(kLogCount * kExtentsPerLog + 1, options);
+  for (uint64_t index = 0; index < kLogCount; ++index) {
+    set.take_snapshot(std::to_string(index));
+    set.trim_extents(index * kExtentsPerLog, (index + 1) * kExtentsPerLog);
+  }
+  set.wait_until_destaged();
+  set.delay_reads(700ms);
+  const uint64_t unchanged_block = kLogCount * kExtentsPerLog * LargeLogSet::kExtentBlockCount;
+  std::vector<Duration> durations;
+  for (int count = 0; count < 2; ++count) {
+    const TimePoint start_time = set.get_scheduler().get_time();
+    EXPECT_EQ(set.read_first_byte("0", unchanged_block), 1);
+    durations.push_back(set.get_scheduler().get_time() - start_time);
+  }
+  EXPECT_GT(durations[0], 21s);
+  EXPECT_LT(durations[1], 2s);
+  set.set_delay_function(nullptr);
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
