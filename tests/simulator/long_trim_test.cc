@@ -118,8 +118,8 @@ TEST(LongTrimTest, UnreadablePartialBlocksAreZeroedOneByOneAsTheyReturn) {
   set.verify_set();
 }
 
-// The snapshot would keep the old partial blocks beside the zeroed ones. Its creation starts while those are zeroed.
-TEST(LongTrimTest, SnapshotWaitsForUnreadablePartialBlocks) {
+// The snapshot must not show the old partial blocks beside the zeroed ones. Its creation starts while those are zeroed.
+TEST(LongTrimTest, SnapshotGetsTheZerosOfUnreadablePartialBlocks) {
   ClusterOptions options = make_cluster_options(4, 2);
   options.engine.stores_trim_entries = false;
   TestSet set(options);
@@ -133,9 +133,11 @@ TEST(LongTrimTest, SnapshotWaitsForUnreadablePartialBlocks) {
       [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 5ms : 0ms; });
   set.restart_controller();
   ASSERT_EQ(set.read_blocks(volume, 1), Status());
-  EXPECT_EQ(set.call(set.get_controller().create_snapshots("early", {volume.name}, /*unix_seconds=*/1)).code(),
-            ErrorCode::kUnavailable);
+  VolumeModel& snapshot = set.create_snapshot(volume, "early");
+  EXPECT_EQ(set.read_blocks(snapshot, 1), Status());
+  EXPECT_FALSE(set.read_blocks(snapshot, 0).ok());
   for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+  EXPECT_EQ(set.read_blocks(snapshot, 0), Status());
   set.run_for(3s);
   set.create_snapshot(volume, "late");
   set.verify_volumes();

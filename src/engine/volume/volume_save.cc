@@ -9,6 +9,8 @@ namespace {
 
 // A large write holds at most two such parts of old content in memory.
 constexpr uint64_t kSavePartBlockCount = 256;
+// The NBD server's memory budget covers the old content of a write by its payload, and this much of a zero write.
+constexpr uint64_t kMaxUnqueuedSaveBlockCount = 4;
 
 OldBlock make_old_block(uint64_t block, const uint8_t* content) {
   if (is_all_zero({content, kBlockSize})) return {{block, UndoKind::kZero}, {}};
@@ -26,6 +28,11 @@ Task<> prove_records(Checkpointer& checkpointer, std::shared_ptr<std::optional<S
                      std::shared_ptr<Notifier> finished) {
   *result = co_await checkpointer.commit_checkpoint(kNoDeadline);
   finished->notify_all();
+}
+
+Task<> end_turn_after_commit(std::unique_ptr<TurnQueue::Ticket> ticket, std::shared_ptr<WriteRequest> request) {
+  co_await request->finished.wait_until([&] { return request->is_finished(); });
+  ticket.reset();
 }
 
 }  // namespace
@@ -94,7 +101,8 @@ Task<Status> VolumeState::wait_for_save(std::shared_ptr<WriteRequest> request, R
 Task<Status> VolumeState::prepare_cut(TimePoint deadline) {
   is_cut_prepared_ = true;
   const auto is_decided = [this] {
-    if (!trim_ends_.empty()) return false;
+    if (prepared_blocks_.get_count() != 0) return false;
+    if (!trim_ends_.empty()) return true;
     return !is_trimming_ || trimmed_blocks_.get_count() != 0;
   };
   if (co_await changed_.wait_until(is_decided, deadline)) co_return Status{};
@@ -172,18 +180,30 @@ Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBl
     for (uint64_t block = blocks.begin;
          (block = find_unsaved_block(*log, {block, part_end}, skipped_blocks)) < part_end;)
       unsaved_blocks.push_back(block++);
-    const bool needs_content = log->get_id() >= log_ids_.first_content_id;
-    Result<std::vector<OldBlock>> old_blocks = needs_content
-                                                   ? co_await read_old_blocks(std::move(unsaved_blocks), deadline)
-                                                   : make_keys_without_content(unsaved_blocks);
-    if (!old_blocks.ok()) co_return old_blocks.status();
-    if (previous_part) ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(previous_part, deadline));
-    const Status status = co_await append_old_blocks(*log, *old_blocks, deadline);
-    if (needs_content) report_lost_blocks(*old_blocks);
-    ECVOL_CO_RETURN_IF_ERROR(status);
+    ECVOL_CO_RETURN_IF_ERROR(co_await save_part(*entry, *log, std::move(unsaved_blocks), previous_part, deadline));
     previous_part = last_save_;
   }
   co_return Status{};
+}
+
+Task<Status> VolumeState::save_part(const WriteEntry& entry, UndoLog& log, std::vector<uint64_t> blocks,
+                                    std::shared_ptr<WriteRequest> previous_part, RequestDeadline deadline) {
+  const bool needs_content = log.get_id() >= log_ids_.first_content_id;
+  std::unique_ptr<TurnQueue::Ticket> ticket;
+  if (needs_content && entry.kind != WriteKind::kData && blocks.size() > kMaxUnqueuedSaveBlockCount) {
+    ticket = std::make_unique<TurnQueue::Ticket>(zeroing_queue_.saves, saving_round_);
+    if (!co_await wait_for_writes(ticket->changed, [&] { return ticket->has_turn(); }, deadline))
+      co_return context_.make_wait_error("the copies of earlier zero writes");
+  }
+  if (entry.is_cancelled != nullptr && *entry.is_cancelled) co_return absl::AbortedError("the trim is cancelled");
+  Result<std::vector<OldBlock>> old_blocks =
+      needs_content ? co_await read_old_blocks(std::move(blocks), deadline) : make_keys_without_content(blocks);
+  if (!old_blocks.ok()) co_return old_blocks.status();
+  if (previous_part) ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(previous_part, deadline));
+  const Status status = co_await append_old_blocks(log, *old_blocks, deadline);
+  if (needs_content) report_lost_blocks(*old_blocks);
+  if (ticket && last_save_) context_.scope.get_tasks().spawn(end_turn_after_commit(std::move(ticket), last_save_));
+  co_return status;
 }
 
 Task<Status> VolumeState::append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, RequestDeadline deadline) {

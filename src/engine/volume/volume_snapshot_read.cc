@@ -83,6 +83,15 @@ Task<Status> VolumeState::read_snapshot(SnapshotId snapshot, uint64_t offset, Mu
   co_return co_await confirm_snapshot(snapshot, status, deadline);
 }
 
+// A trim that precedes the snapshot may still have to zero one of its partial blocks (N7).
+Task<Status> VolumeState::read_shared_part(uint64_t offset, MutableBytes buffer, RequestDeadline deadline) {
+  const VolumeBlockRange blocks{offset / kBlockSize, divide_rounding_up(offset + buffer.size(), kBlockSize)};
+  const auto is_zeroed = [&] { return !awaits_resumed_trim(blocks); };
+  if (!is_zeroed() && !co_await wait_for_writes(changed_, is_zeroed, deadline, blocks))
+    co_return context_.make_wait_error("the end of an interrupted trim");
+  co_return co_await read_part(offset, buffer, deadline);
+}
+
 Task<Status> VolumeState::read_snapshot_part(SnapshotId snapshot, uint64_t offset, MutableBytes buffer,
                                              RequestDeadline deadline) {
   const uint64_t first_block = offset / kBlockSize;
@@ -103,7 +112,7 @@ Task<Status> VolumeState::read_snapshot_part(SnapshotId snapshot, uint64_t offse
       if (index < entries.size() && !entries[index]) continue;
       if (begin_index != index) {
         const auto [part_offset, part] = get_part(begin_index, index);
-        reads.push_back(read_part(part_offset, part, deadline));
+        reads.push_back(read_shared_part(part_offset, part, deadline));
       }
       begin_index = index + 1;
     }

@@ -94,7 +94,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration);
   // `block` is null, or its bytes are `data`.
   Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration, const Block* block = nullptr);
-  Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration);
+  // Once `is_cancelled` is set, a trim that is still saving its old content fails with kAborted, and changes nothing.
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration,
+                            const std::atomic<bool>* is_cancelled = nullptr);
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length);
   Task<Status> resolve_bad_block(uint64_t offset, bool is_stored);
   // Overwrites a block of the last extent with zeros, if it lies after the volume's end.
@@ -157,6 +159,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     const Block* block = nullptr;         // Set if `data` is all of this block, which then needs no copy.
     std::optional<bool> is_stored_value;  // Set if the block is bad and gets one of its own values.
     bool is_padding = false;
+    bool is_trim_end = false;       // It completes a committed trim, which has saved the block and precedes later cuts.
     bool is_template_copy = false;  // Each shared block that reads as the template's gets that content.
     std::optional<VolumeBlockRange>
         skipped_blocks{};                    // The whole blocks of a trim, whose partial blocks this write zeroes.
@@ -176,7 +179,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     bool is_overwritten = false;                    // A data write overlapped it, and may have committed later.
     bool is_queued = false;
     bool is_failed = false;
-    bool precedes_cut = false;  // It was queued at the last cut.
+    bool precedes_cut = false;                        // It was queued at the last cut.
+    const std::atomic<bool>* is_cancelled = nullptr;  // See write_zeroes().
     BlockageRecord blockage{};
   };
   using WriteEntries = std::list<WriteEntry>;
@@ -256,7 +260,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> journal_trim(StoredTrim trim, WriteEntries::iterator position, RequestDeadline deadline);
   // `deadline` applies to the first part, and each further part gets a full I/O timeout.
   Task<Status> journal_zeros(VolumeBlockRange blocks, WriteEntries::iterator position, RequestDeadline deadline);
-  Task<Status> trim_range(StoredTrim range, TimePoint deadline_time);
+  Task<Status> trim_range(StoredTrim range, TimePoint deadline_time, const std::atomic<bool>* is_cancelled);
   // Whether the bytes, which lie in one block, are as a zero write leaves them.
   Task<Result<bool>> are_bytes_zero(uint64_t offset, uint64_t length, RequestDeadline deadline);
   // Both return the XOR of the checksum entries of the partial blocks. Only the first reads those blocks.
@@ -282,7 +286,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<> release_extents(std::vector<uint64_t> volume_extents);
   bool is_ending() const { return is_retired_ || services_.is_closed || context_.scope.is_stopped(); }
 
-  Task<Status> wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, RequestDeadline deadline);
+  Task<Status> wait_for_zeroing_turn(TurnQueue::Ticket& ticket, RequestDeadline deadline);
   // Counts the request in `dirty_zero_bytes` until it is destaged.
   Task<> charge_dirty_zeros(std::shared_ptr<VolumeState> self, std::shared_ptr<WriteRequest> request);
   // Takes each write when it ends.
@@ -309,6 +313,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Result<OldBlock>> read_old_block(uint64_t block, RequestDeadline deadline);
   // Whether the operator has given up the stored block that makes a read of `block` fail.
   Task<bool> is_old_block_discarded(uint64_t block, RequestDeadline deadline);
+  // Queues the keys of `blocks` once `previous_part` has committed.
+  Task<Status> save_part(const WriteEntry& entry, UndoLog& log, std::vector<uint64_t> blocks,
+                         std::shared_ptr<WriteRequest> previous_part, RequestDeadline deadline);
   void report_lost_blocks(std::span<const OldBlock> blocks);
   // Ends early if the log is sealed or dropped.
   Task<Status> append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, RequestDeadline deadline);
@@ -321,6 +328,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Sets those of `entries` that are empty and have a key. They stand for the blocks from `first_block` on.
   Task<Status> find_undo_entries(SnapshotId snapshot, uint64_t first_block, std::span<std::optional<UndoEntry>> entries,
                                  RequestDeadline deadline);
+  // Reads blocks that a snapshot shares with the volume.
+  Task<Status> read_shared_part(uint64_t offset, MutableBytes buffer, RequestDeadline deadline);
   Task<Status> read_snapshot_part(SnapshotId snapshot, uint64_t offset, MutableBytes buffer, RequestDeadline deadline);
 
   // volume_compaction.cc. `logs` are those of a snapshot or bookmark, the hidden ones after it, and the one to merge.
@@ -387,6 +396,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   WriteIndex zero_write_index_;  // The entries of kind kZeros that are not overwritten.
   uint64_t last_write_serial_ = 0;
   uint64_t zeroing_round_ = 0;
+  uint64_t saving_round_ = 0;
   size_t unqueued_count_ = 0;
   size_t failed_count_ = 0;
   size_t map_change_count_ = 0;

@@ -22,7 +22,8 @@ std::array<std::pair<uint64_t, uint64_t StoredTrim::*>, 2> list_trim_ends(const 
 }
 }  // namespace
 
-Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) {
+Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration,
+                                       const std::atomic<bool>* is_cancelled) {
   if (is_template_) co_return co_await refuse_template_write();
   if (const Status status = check_range(offset, length, false); !status.ok()) co_return co_await confirm_error(status);
   const uint64_t end = offset + length;
@@ -32,7 +33,7 @@ Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duratio
   const TimePoint deadline = get_deadline(get_time(), queue_duration);
   if (length > context_.layout.max_request_block_count * kBlockSize ||
       (!trim.has_partial_blocks() && get_whole_extent_blocks(trim.blocks).get_count() != 0)) {
-    co_return co_await trim_range(trim, deadline);
+    co_return co_await trim_range(trim, deadline, is_cancelled);
   }
   co_return co_await write_range(offset, length, {.deadline = deadline}, entries_.end());
 }
@@ -94,8 +95,9 @@ Task<Status> VolumeState::journal_zeros(VolumeBlockRange blocks, WriteEntries::i
 
 // The extents and the blocks at the ends change in different journals. So one change of the catalog commits the trim,
 // and its blocks read as zeros until both are done. The entry is never queued, so later writes wait until then (V8).
-Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline_time) {
+Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline_time, const std::atomic<bool>* is_cancelled) {
   const auto entry = insert_entry(entries_.end(), range.get_touched_blocks(), WriteKind::kTrim);
+  entry->is_cancelled = is_cancelled;
   const RequestDeadline deadline{deadline_time, &entry->blockage};
   absl::Cleanup removal = [&] { remove_entry(entry); };
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
@@ -339,7 +341,7 @@ Task<> VolumeState::finish_trim_ends(StoredTrim trim) {
         set_trim_blocked(true);
         context_.emit_event(EventSeverity::kWarning, "trim_undecided",
                             "an interrupted trim of volume_id={} waits for the unreadable block at offset={}; that "
-                            "block, long trims and new snapshots of the volume fail until it returns or `ecvol "
+                            "block and long trims of the volume fail until it returns or `ecvol "
                             "bad-block discard` gives it up",
                             id_, offset / kBlockSize * kBlockSize);
       }
@@ -353,7 +355,7 @@ Task<bool> VolumeState::try_zero_trim_end(uint64_t offset, uint64_t length) {
   const Result<bool> is_zero = co_await are_bytes_zero(offset, length, get_time() + context_.timeouts.commit_allowance);
   if (!is_zero.ok()) co_return co_await is_block_given_up(block);
   if (*is_zero) co_return true;
-  co_return (co_await write_range(offset, length, {}, trim_ends_.at(block))).ok();
+  co_return (co_await write_range(offset, length, {.is_trim_end = true}, trim_ends_.at(block))).ok();
 }
 
 Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry, StoredTrim next_trim) {
@@ -377,7 +379,7 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry, StoredTrim next
   co_return false;
 }
 
-Task<Status> VolumeState::wait_for_zeroing_turn(ZeroingQueue::Ticket& ticket, RequestDeadline deadline) {
+Task<Status> VolumeState::wait_for_zeroing_turn(TurnQueue::Ticket& ticket, RequestDeadline deadline) {
   if (!co_await wait_for_writes(ticket.changed, [&] { return ticket.has_turn(); }, deadline))
     co_return context_.make_wait_error("earlier zero writes");
   // Zeros count as dirty data, and leave most of that budget to the writes.

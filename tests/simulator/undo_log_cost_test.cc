@@ -1,4 +1,4 @@
-// The cost of reading an undo log's keys: at a takeover, and for the index of a snapshot.
+// The costs of large undo logs: at a takeover, for the index of a snapshot, and for trims.
 #include "simulator/snapshot_set.h"
 
 namespace ecvol::simulator {
@@ -107,6 +107,39 @@ TEST(UndoLogScanTest, IndexStaysWhileThoseOfTheLaterLogsAreLoaded) {
   EXPECT_GT(durations[0], 21s);
   EXPECT_LT(durations[1], 2s);
   set.set_delay_function(nullptr);
+}
+
+// Each trim has one part, and holds its old content in memory.
+TEST(TrimSaveTest, LaneCopiesABoundedNumberOfPartsAtOnce) {
+  constexpr uint64_t kTrimCount = 64;
+  constexpr Duration kReadDelay = 20ms;
+  constexpr uint64_t kExtentSize = LargeLogSet::kExtentBlockCount * kBlockSize;
+  LargeLogSet set(kTrimCount);
+  set.take_snapshot("s");
+  set.wait_until_destaged();
+  std::set<uint64_t> read_extents;
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  set.set_delay_function([&](const OperationInfo& info) -> Duration {
+    if (info.is_write() || !set.is_in_volume_area(info)) return {};
+    read_extents.insert((info.first_block - layout.get_row_offset(0) / kBlockSize) / layout.get_extent_row_count());
+    return kReadDelay;
+  });
+  const std::shared_ptr<Volume> handle = set.call(set.get_controller().open_volume("db")).value();
+  size_t early_count = 0;
+  std::vector<Task<Status>> tasks;
+  const auto count_reads = [&]() -> Task<Status> {
+    co_await sleep_for(kReadDelay / 2);
+    early_count = read_extents.size();
+    co_return Status{};
+  };
+  tasks.push_back(count_reads());
+  for (uint64_t index = 0; index < kTrimCount; ++index)
+    tasks.push_back(handle->write_zeroes(index * kExtentSize, kExtentSize));
+  set.require_ok(set.call(run_all_checked(std::move(tasks))));
+  set.set_delay_function(nullptr);
+  EXPECT_EQ(early_count, 16);
+  for (uint64_t index = 0; index < kTrimCount; ++index)
+    ASSERT_EQ(set.read_first_byte("s", index * LargeLogSet::kExtentBlockCount), 1) << index;
 }
 
 }  // namespace
