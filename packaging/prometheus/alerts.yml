@@ -42,6 +42,19 @@ groups:
         annotations:
           summary: "The set on {{ $labels.instance }} has unreadable blocks: {{ $value }}"
           runbook: /usr/share/doc/ecvol/docs/runbook.md#bad-blocks
+      - alert: EcvolSnapshotsExpired
+        expr: ecvol_set_expired_snapshots > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The set on {{ $labels.instance }} has expired snapshots: {{ $value }}"
+          runbook: /usr/share/doc/ecvol/docs/runbook.md#a-full-set
+      - alert: EcvolSnapshotsUnprotected
+        expr: ecvol_set_unprotected_volumes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The set on {{ $labels.instance }} lacks space for the snapshots of volumes: {{ $value }}"
+          runbook: /usr/share/doc/ecvol/docs/runbook.md#a-full-set
       - alert: EcvolRebuildStalled
         expr: ecvol_rebuild_size_bytes > 0 and changes(ecvol_rebuild_checkpoint_bytes[5m]) == 0
         for: 5m

@@ -57,6 +57,19 @@ tests:
         eval_time: 18m
         exp_samples: [{labels: '{alertname="EcvolRebuildStalled", index="2"}', value: 1}]
 
+  - name: expired and unprotected snapshots
+    interval: 1m
+    input_series:
+      - {series: 'ecvol_set_expired_snapshots{instance="a"}', values: 0x4 1x10}
+      - {series: 'ecvol_set_unprotected_volumes{instance="a"}', values: 0x4 2x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="EcvolSnapshotsExpired"}', value: 1}
+          - {labels: '{alertname="EcvolSnapshotsUnprotected"}', value: 1}
+
   - name: bad blocks, media errors and a failed reload
     interval: 1m
     input_series:
