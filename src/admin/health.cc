@@ -293,6 +293,17 @@ HealthReport assess_health(const SetStatus& status) {
   for (const MemberStatus& member : status.members) {
     if (!member.incoming_address.empty()) report.summary += fmt::format("; member {} is being copied", member.index);
   }
+  if (status.lost_snapshot_block_count != 0) {
+    report.summary = fmt::format("snapshots have lost {}; {}", format_count(status.lost_snapshot_block_count, "block"),
+                                 report.summary);
+    report.code = "BAD_BLOCKS";
+    report.severity = EventSeverity::kCritical;
+    if (!is_degraded) {
+      report.action =
+          "List these blocks, which cannot return. Copy what you need from their snapshots, and delete those";
+      report.command_arguments = "bad-block list";
+    }
+  }
   if (const uint64_t count = status.bad_block_count + status.unreadable_block_count; count > 0) {
     report.summary = fmt::format("{} cannot be read; {}", format_count(count, "block"), report.summary);
     report.code = "BAD_BLOCKS";
@@ -336,7 +347,8 @@ HealthReport assess_health(const SetStatus& status) {
 HealthExitStatus get_health_exit_status(const SetStatus& status) {
   if (status.state == SetState::kStandby) return HealthExitStatus::kUnknown;
   if (status.state == SetState::kUnavailable || status.state == SetState::kRecovering || status.bad_block_count != 0 ||
-      status.unreadable_block_count != 0 || status.is_catalog_damaged || status.checksums.has_unverifiable_rows) {
+      status.unreadable_block_count != 0 || status.lost_snapshot_block_count != 0 || status.is_catalog_damaged ||
+      status.checksums.has_unverifiable_rows) {
     return HealthExitStatus::kRequestsFail;
   }
   const bool is_healthy = status.state == SetState::kHealthy && assess_health(status).severity == EventSeverity::kInfo;

@@ -24,7 +24,8 @@ namespace ecvol {
 #define ECVOL_NEWER_SET_FIELDS                                                                                      \
   rank, has_handed_over, tolerated_server_failure_count, tolerated_rack_failure_count, template_count, clone_count, \
       seconds_without_redundancy, total_seconds_without_redundancy, snapshot_count, expired_snapshot_count,         \
-      snapshot_bytes, snapshot_space_bytes, unprotected_volume_count, recent_writes_per_second, recent_host_count
+      snapshot_bytes, snapshot_space_bytes, unprotected_volume_count, lost_snapshot_block_count,                    \
+      recent_writes_per_second, recent_host_count
 #define ECVOL_ENCODE_FIELD(field) document[#field] = value.field;
 #define ECVOL_DECODE_FIELD(field) document.at(#field).get_to(value.field);
 #define ECVOL_DECODE_NEWER_FIELD(field) value.field = document.value(#field, value.field);
@@ -62,6 +63,18 @@ Status decode_error(const Json& document) {
     if (absl::StatusCodeToString(ErrorCode{number}) == (*fields)["code"]) code = ErrorCode{number};
   }
   return {code, (*fields)["message"]};
+}
+
+void to_json(Json& document, const BadBlock& block) {
+  document = {{"volume_name", block.volume_name},
+              {"offset", block.offset},
+              {"member_index", block.member_index ? Json(*block.member_index) : Json()}};
+}
+
+void from_json(const Json& document, BadBlock& block) {
+  const Json& member_index = document.at("member_index");
+  block = {document.at("volume_name"), document.at("offset"),
+           member_index.is_null() ? std::nullopt : std::optional(member_index.get<uint32_t>())};
 }
 
 void to_json(Json& document, const PacerOptions& options) {

@@ -84,8 +84,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeInfo, name, size_bytes, allocated_bytes
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpareStatus, address, is_usable, reason, model, serial_number, slot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormerDriveStatus, member_index, address, model, serial_number, slot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DuplicateDisk, member_index, address)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BadBlock, volume_name, offset, member_index)
 
+void to_json(Json& document, const BadBlock& block);
+void from_json(const Json& document, BadBlock& block);
 void to_json(Json& document, const PacerOptions& options);
 void from_json(const Json& document, PacerOptions& options);
 void to_json(Json& document, const MemberStatus& member);

@@ -233,7 +233,8 @@ std::string format_bad_blocks(const Json& response, size_t max_count) {
   if (response.empty()) return "No block is bad.";
   TableRows rows = {{"VOLUME", "OFFSET", "MEMBER"}};
   for (const BadBlock& block : response.get<std::vector<BadBlock>>()) {
-    rows.push_back({block.volume_name, std::to_string(block.offset), std::to_string(block.member_index)});
+    rows.push_back({block.volume_name, std::to_string(block.offset),
+                    block.member_index ? std::to_string(*block.member_index) : "-"});
   }
   if (response.size() < max_count) return format_table(rows);
   return fmt::format("{}\nThe list ends at --count {}, and further blocks may be bad.", format_table(rows), max_count);

@@ -198,7 +198,8 @@ void AdminApi::add_snapshot_operations() {
     const Result<SnapshotSelector> selector = read_selector(arguments, "group");
     ECVOL_RETURN_IF_ERROR(selector.status());
     const RollbackOptions options{.is_continuation = arguments.read_value<bool>("is_continuation", false),
-                                  .accepts_data_loss = arguments.read_value<bool>("accept_data_loss", false)};
+                                  .accepts_data_loss = arguments.read_value<bool>("accept_data_loss", false),
+                                  .is_group = selector->volumes.empty()};
     Result<Json> progress = run_task(arguments, roll_back_volumes(controller_, *selector, options));
     if (progress.ok() && !options.is_continuation) record_request(arguments);
     return progress;

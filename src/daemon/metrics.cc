@@ -92,7 +92,7 @@ void add_set_metrics(MetricSnapshot& metrics, const SetStatus& status) {
   metrics.add_scalar("set_catalog_damaged", "1 if the catalog is damaged beyond repair.", status.is_catalog_damaged);
   metrics.add_scalar("set_duplicate_disks", "Attached copies of members.", status.duplicate_disks.size());
   metrics.add_scalar("set_bad_blocks", "Blocks that read as an error.",
-                     status.bad_block_count + status.unreadable_block_count);
+                     status.bad_block_count + status.unreadable_block_count + status.lost_snapshot_block_count);
   metrics.add_scalar("destage_backlog_bytes", "Acknowledged data that is only in the journal.",
                      status.destage_backlog_bytes);
   metrics.add_family("engine_operations_total", "The engine's internal counters.");

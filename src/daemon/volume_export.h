@@ -27,6 +27,7 @@ class VolumeExport final : public NbdExport {
 
   std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) override { return request_path_.order; }
   void handle_close(NbdCloseCause cause) override { close_cause_ = cause; }
+  void cancel_long_requests() override { volume_->cancel_trims(); }
   bool is_rate_limited() const override { return request_path_.admission->has_limits(); }
   bool try_admit_request(RequestDemand demand) override;
   Task<Status> wait_for_admission(RequestDemand demand) override;

@@ -94,6 +94,9 @@ class NbdExport {
   virtual void handle_close(NbdCloseCause /*cause*/) {}
   // The connection has closed while requests run. They get no reply, and handle_close() waits for them.
   virtual void abandon_requests() {}
+  // The client has left without NBD_CMD_DISC, or the server has closed the connection. So a running request that has
+  // had no effect may fail with kAborted.
+  virtual void cancel_long_requests() {}
 
   // Every request but a flush passes one of these two before it starts. One request that modifies the export and one
   // that does not may wait at a time. The connection is not read while the former waits.

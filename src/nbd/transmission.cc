@@ -94,6 +94,8 @@ void Transmission::close() {
   loop_.cancel_batch(*this);
   if (transfer_timer_) loop_.cancel_timer(*transfer_timer_);
   if (drain_timer_) loop_.cancel_timer(*drain_timer_);
+  // A client that has sent NBD_CMD_DISC and left still expects its requests to run, but the server may end them.
+  if (!is_lost || close_cause_ != NbdCloseCause::kDisconnectCommand) session_.export_handle->cancel_long_requests();
   if (running_operation_count_ != 0) session_.export_handle->abandon_requests();
   finished_.notify_all();
 }
@@ -159,6 +161,7 @@ void Transmission::finish_turn() {
 void Transmission::check_peer_closed() {
   if (!channel_.has_peer_closed() || std::exchange(has_checked_peer_close_, true)) return;
   if (!is_receiving_ || has_queued_disconnect_command()) return;
+  session_.export_handle->cancel_long_requests();
   stop_receiving();
   abandon_pending_requests();
 }

@@ -86,6 +86,50 @@ TEST(SnapshotContentTest, DiscardedBlockFailsInTheSnapshotAndNotTheWrite) {
   set.require_ok(set.read_blocks(set.volume, 0, 64));
 }
 
+// The names of the snapshots that have lost block 0, once `expected_count` blocks are reported.
+std::vector<std::string> list_damaged_snapshots(SnapshotSet& set, uint64_t expected_count) {
+  set.run_for(100ms);
+  EXPECT_EQ(set.get_status().lost_snapshot_block_count, expected_count);
+  std::vector<std::string> names;
+  const std::vector<BadBlock> blocks = set.call(set.get_controller().list_bad_blocks(100)).value();
+  for (const BadBlock& block : blocks) {
+    if (!block.member_index && block.offset == 0) names.push_back(block.volume_name);
+  }
+  return names;
+}
+
+TEST(SnapshotContentTest, LostBlockIsListedForExactlyTheSnapshotsThatReadIt) {
+  SnapshotSet set;
+  set.create_snapshot(set.volume, "intact");
+  set.require_ok(set.write_blocks(set.volume, 0));
+  set.wait_until_destaged();
+  VolumeModel& older = set.create_snapshot(set.volume, "older");
+  VolumeModel& newer = set.create_snapshot(set.volume, "newer");
+  discard_row(set, set.find_home(set.volume, 0));
+  EXPECT_THAT(list_damaged_snapshots(set, 0), testing::IsEmpty());
+  set.require_ok(set.write_blocks(set.volume, 0));
+  set.create_snapshot(set.volume, "later");
+  EXPECT_THAT(list_damaged_snapshots(set, 2), testing::ElementsAre("volume/newer", "volume/older"));
+  set.require_ok(set.delete_snapshot(newer));
+  EXPECT_THAT(list_damaged_snapshots(set, 1), testing::ElementsAre("volume/older"));
+  set.restart_controller();
+  EXPECT_THAT(list_damaged_snapshots(set, 1), testing::ElementsAre("volume/older"));
+  set.require_ok(set.delete_snapshot(older));
+  EXPECT_THAT(list_damaged_snapshots(set, 0), testing::IsEmpty());
+  set.restart_controller();
+  EXPECT_THAT(list_damaged_snapshots(set, 0), testing::IsEmpty());
+}
+
+TEST(SnapshotContentTest, KeysOfABookmarkAreNoLostBlocks) {
+  SnapshotSet set;
+  set.forget_snapshot(set.create_snapshot(set.volume, "bookmark"));
+  set.require_ok(set.call(set.get_controller().delete_snapshots("bookmark", {"volume"}, /*keeps_bookmarks=*/true)));
+  set.require_ok(set.write_blocks(set.volume, 0, 8));
+  set.create_snapshot(set.volume, "s");
+  set.restart_controller();
+  EXPECT_THAT(list_damaged_snapshots(set, 0), testing::IsEmpty());
+}
+
 TEST(SnapshotContentTest, DiscardedBlockOfATemplateCountsOnlyIfTheCloneReadsIt) {
   SnapshotSet set;
   const Home template_home = set.find_home(set.volume, 0);

@@ -17,6 +17,8 @@ class LargeLogSet : public TestSet {
   explicit LargeLogSet(uint64_t extent_count, const ClusterOptions& options = SnapshotSet::make_options())
       : TestSet(enlarge_extents(options, extent_count)) {
     require_ok(call(get_controller().create_volume("db", extent_count * kExtentBlockCount * kBlockSize)));
+    // The set has no space for a copy of the whole volume.
+    require_ok(call(get_controller().set_snapshot_reserve("db", 0)));
     for (uint64_t index = 0; index < extent_count; ++index) write_block(index * kExtentBlockCount, 1);
   }
   void write_block(uint64_t block, uint8_t value) {
@@ -140,6 +142,33 @@ TEST(TrimSaveTest, LaneCopiesABoundedNumberOfPartsAtOnce) {
   EXPECT_EQ(early_count, 16);
   for (uint64_t index = 0; index < kTrimCount; ++index)
     ASSERT_EQ(set.read_first_byte("s", index * LargeLogSet::kExtentBlockCount), 1) << index;
+}
+
+TEST(TrimSaveTest, CancelledTrimStopsAfterItsPartAndChangesNothing) {
+  constexpr uint64_t kExtentCount = 64;
+  constexpr Duration kReadDelay = 20ms;
+  LargeLogSet set(kExtentCount);
+  set.take_snapshot("s");
+  set.wait_until_destaged();
+  set.delay_reads(kReadDelay);
+  const std::shared_ptr<Volume> handle = set.call(set.get_controller().open_volume("db")).value();
+  const auto cancel_trims = [&]() -> Task<Status> {
+    co_await sleep_for(3 * kReadDelay);
+    handle->cancel_trims();
+    co_return Status{};
+  };
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(cancel_trims());
+  tasks.push_back(handle->write_zeroes(0, handle->get_size()));
+  const TimePoint start_time = set.get_scheduler().get_time();
+  EXPECT_EQ(set.call(run_all_checked(std::move(tasks))).code(), ErrorCode::kAborted);
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, 6 * kReadDelay);
+  set.set_delay_function(nullptr);
+  set.take_snapshot("after");
+  for (uint64_t index = 0; index < kExtentCount; ++index)
+    ASSERT_EQ(set.read_first_byte("after", index * LargeLogSet::kExtentBlockCount), 1) << index;
+  // Another handle's trim is not cancelled.
+  set.trim_extents(0, kExtentCount);
 }
 
 }  // namespace

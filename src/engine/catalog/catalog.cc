@@ -45,8 +45,10 @@ class VolumeHandle final : public Volume {
     return run_handle_request(scope_, *state_, state_->write_bytes(offset, block.get_bytes(), queue_duration, &block));
   }
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration) override {
-    return run_handle_request(scope_, *state_, state_->write_zeroes(offset, length, queue_duration));
+    return run_handle_request(scope_, *state_,
+                              state_->write_zeroes(offset, length, queue_duration, &are_trims_cancelled_));
   }
+  void cancel_trims() override { are_trims_cancelled_ = true; }
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
     return run_handle_request(scope_, *state_, state_->get_allocation(offset, length));
   }
@@ -57,6 +59,7 @@ class VolumeHandle final : public Volume {
   const std::string identity_;
   const std::shared_ptr<VolumeState> state_;
   const std::shared_ptr<std::atomic<uint32_t>> open_count_;
+  std::atomic<bool> are_trims_cancelled_ = false;
 };
 
 Status check_size(uint64_t size) {

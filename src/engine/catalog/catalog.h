@@ -97,6 +97,11 @@ class Catalog {
   // An empty name is the catalog, and "VOLUME/SNAPSHOT" an undo log. Nothing is returned for an extent without an
   // owner.
   std::optional<VolumeLocation> locate_address(uint64_t address) const;
+  // Any thread.
+  const LostSnapshotBlocks& get_lost_snapshot_blocks() const { return services_.lost_snapshot_blocks; }
+  std::optional<VolumeLocation> locate_snapshot_block(LostSnapshotBlock block) const {
+    return locate_log_block({.volume_id = block.log_id}, block.block * kBlockSize);
+  }
 
   // Refuses further requests, and waits until every accepted one is destaged and every extent is freed.
   // Fails early if the zeroing of deleted volumes is far from its end.

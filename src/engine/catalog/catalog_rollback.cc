@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "engine/catalog/catalog.h"
+#include "engine/catalog/snapshot_group.h"
 #include "engine/catalog/volume_name.h"
 
 namespace ecvol {
@@ -115,6 +116,13 @@ Task<Result<uint64_t>> Catalog::roll_back_volumes(std::string name, std::vector<
     }
     if (!is_started) unstarted_volumes.push_back(volume);
     identities.push_back(get_identity(volume));
+  }
+  if (options.is_group && !unstarted_volumes.empty()) {
+    std::vector<const VolumeEntry*> all_volumes;
+    all_volumes.reserve(entries_.size());
+    for (const auto& [id, entry] : entries_) all_volumes.push_back(&entry.volume);
+    ECVOL_CO_RETURN_IF_ERROR(
+        check_whole_group(all_volumes, *volumes->front().snapshots.find_snapshot(name), store_.get_last_volume_id()));
   }
   if (!unstarted_volumes.empty())
     ECVOL_CO_RETURN_IF_ERROR(co_await start_rollbacks(std::move(unstarted_volumes), options.accepts_data_loss));

@@ -16,6 +16,10 @@ std::vector<BadBlock> ActiveSet::list_bad_blocks(size_t max_count) const {
       if (location) blocks.push_back({location->name, location->offset, member});
     }
   }
+  for (const LostSnapshotBlock block : catalog_->get_lost_snapshot_blocks().list_blocks(max_count - blocks.size())) {
+    if (const std::optional<VolumeLocation> location = catalog_->locate_snapshot_block(block))
+      blocks.push_back({location->name, location->offset, std::nullopt});
+  }
   std::ranges::sort(blocks, {}, [](const BadBlock& block) { return std::tie(block.volume_name, block.offset); });
   return blocks;
 }
@@ -127,6 +131,7 @@ SetStatus ActiveSet::get_status() const {
   if (is_serving()) {
     if (status.state == SetState::kHealthy && walker_.has_decodable_damage()) status.state = SetState::kRebuilding;
     status.is_catalog_damaged = catalog_->get_totals().is_damaged;
+    status.lost_snapshot_block_count = catalog_->get_lost_snapshot_blocks().get_count();
     status.free_bytes = catalog_->get_totals().free_bytes;
     status.freeing_bytes = catalog_->get_totals().freeing_bytes;
     status.unerased_journal_bytes = space_.count_unerased_bytes();

@@ -167,8 +167,9 @@ struct SetStatus {
   uint64_t destage_backlog_bytes = 0;
   uint64_t undestageable_bytes = 0;  // The part of the backlog that waits for damaged rows.
   uint64_t bad_block_count = 0;
-  uint64_t unreadable_block_count = 0;  // Further blocks that fail, because their damaged rows lack a lost member.
-  bool is_catalog_damaged = false;      // Until restore_catalog(), unmapped ranges fail and volumes cannot be changed.
+  uint64_t unreadable_block_count = 0;     // Further blocks that fail, because their damaged rows lack a lost member.
+  uint64_t lost_snapshot_block_count = 0;  // They were given up, and then overwritten in their volume.
+  bool is_catalog_damaged = false;  // Until restore_catalog(), unmapped ranges fail and volumes cannot be changed.
   std::vector<MemberStatus> members;
   std::vector<std::string> spare_addresses;
   std::vector<SpareStatus> spares;               // Only the active controller probes them.
@@ -197,7 +198,7 @@ struct LatencyStatus {
 struct BadBlock {
   std::string volume_name;
   uint64_t offset = 0;
-  uint32_t member_index = 0;
+  std::optional<uint32_t> member_index;  // Nothing for a snapshot's lost block, which no member stores.
 };
 
 enum class BadBlockChoice : uint8_t { kStored, kDecoded };

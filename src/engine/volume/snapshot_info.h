@@ -37,6 +37,7 @@ struct SnapshotInfo {
 struct RollbackOptions {
   bool is_continuation = false;    // Starts no rollback, in case another caller has finished it.
   bool accepts_data_loss = false;  // The snapshot's unreadable blocks become zeros.
+  bool is_group = false;  // The volumes are those that still have a snapshot of one group, which has to be whole.
 };
 
 }  // namespace ecvol
