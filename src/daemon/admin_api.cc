@@ -102,8 +102,10 @@ void AdminApi::add_volume_operations() {
   operations_["volume/create"] = [this](RequestArguments& arguments) -> Result<Json> {
     const Result<VolumeAttributes> attributes = read_new_volume_settings(arguments);
     ECVOL_RETURN_IF_ERROR(attributes.status());
-    return run_change(arguments, controller_.create_volume(arguments.read_value<std::string>("name"),
-                                                           arguments.read_value<uint64_t>("size_bytes"), *attributes));
+    return run_change(arguments,
+                      controller_.create_volume(arguments.read_value<std::string>("name"),
+                                                arguments.read_value<uint64_t>("size_bytes"), *attributes,
+                                                arguments.read_nullable_value<uint64_t>("snapshot_reserve_bytes")));
   };
   operations_["volume/freeze"] = [this](RequestArguments& arguments) {
     return run_change(arguments, freeze_volume(dependencies_, arguments.read_value<std::string>("name")));
@@ -113,7 +115,8 @@ void AdminApi::add_volume_operations() {
     ECVOL_RETURN_IF_ERROR(attributes.status());
     const std::vector<std::string> names = absl::StrSplit(arguments.read_value<std::string>("names"), ',');
     return run_change(arguments,
-                      controller_.clone_volume(arguments.read_value<std::string>("template"), names, *attributes));
+                      controller_.clone_volume(arguments.read_value<std::string>("template"), names, *attributes,
+                                               arguments.read_nullable_value<uint64_t>("snapshot_reserve_bytes")));
   };
   operations_["volume/flatten"] = [this](RequestArguments& arguments) -> Result<Json> {
     const Result<uint64_t> remaining_size =

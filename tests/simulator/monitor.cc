@@ -206,12 +206,6 @@ void Monitor::update_outage_time() {
   if (slow_count > 0 && lost_count > status_.parity_count && unreachable_count <= status_.parity_count)
     cluster_.suspend_reply_bound_until(scheduler_.get_time());
   const bool has_excess_loss = has_disk_fault && lost_count > status_.parity_count;
-  // Loading a snapshot's keys and freeing its extents take many steps, each of which may wait for such an error. No
-  // promise bounds that delay within p losses.
-  if (status_.snapshot_bytes != 0 && !has_excess_loss && !were_rows_unreadable_since(scheduler_.get_time()) &&
-      std::ranges::any_of(disk_states_, [](const auto& entry) { return entry.second.has_slow_media_errors; })) {
-    cluster_.suspend_reply_bound_until(scheduler_.get_time());
-  }
   if (controller_fault_count_ > 0 || has_excess_loss)
     outage_end_time_ = scheduler_.get_time() + cluster_.get_reply_bound();
   if (has_excess_loss || std::ranges::any_of(cluster_.get_running_nodes(), &Node::is_cut_off))

@@ -30,11 +30,6 @@ class Monitor {
   void end_fault(const SimulatedDisk& disk);
   // The disk's fault only delays its answers.
   void set_disk_slow(const SimulatedDisk& disk, bool is_slow) { disk_states_[disk.get_name()].is_slow = is_slow; }
-  // The disk takes long to report its media errors.
-  void set_media_errors_slow(const SimulatedDisk& disk, bool are_slow) {
-    update_outage_time();
-    disk_states_[disk.get_name()].has_slow_media_errors = are_slow;
-  }
   // During a controller fault, no disk may be destroyed, because any member may be recorded as absent. Only a fault
   // that `separates_disks` from a live controller excuses errors for that reason.
   void begin_controller_fault(bool separates_disks = false);
@@ -85,7 +80,6 @@ class Monitor {
     bool has_lost_content = false;
     bool has_superblock_fault = false;
     bool is_slow = false;
-    bool has_slow_media_errors = false;
     std::string incoming_uuid;
     TimePoint in_sync_time = kNoDeadline;
     uint64_t checkpoint_bytes = 0;  // The highest checkpointed cursor of the running rebuild.

@@ -38,6 +38,20 @@ class SnapshotReservationTest : public testing::Test {
     set_.fill_volume(filler);
     return filler;
   }
+  // The first key block of the log is slow, and has the key of each of the written blocks.
+  void overwrite_after_takeover() {
+    set_.wait_until_destaged();
+    const Home home = set_.find_key_blocks().front();
+    set_.set_delay_function([home](const OperationInfo& info) {
+      return !info.is_write() && info.first_block <= home.disk_block &&
+                     home.disk_block < info.first_block + info.block_count
+                 ? Duration(50ms)
+                 : Duration();
+    });
+    set_.restart_controller();
+    set_.require_ok(set_.write_blocks(volume_, 0, 15));
+    set_.set_delay_function(nullptr);
+  }
   void expect_no_expiry() {
     EXPECT_EQ(set_.get_status().expired_snapshot_count, 0);
     EXPECT_EQ(set_.get_status().unprotected_volume_count, 0);
@@ -151,12 +165,13 @@ TEST_F(SnapshotReservationTest, BackupNeedsOnlyTheSpaceOfItsSendAndNeverExpires)
   const auto reserve_send_space = [&](uint64_t block_count) {
     return set_.call(set_.get_controller().reserve_send_space(volume_.name, block_count)).value();
   };
-  EXPECT_GT(reserve_send_space(96), 0);
+  EXPECT_EQ(reserve_send_space(96), 3 * kExtentSize);
   EXPECT_EQ(set_.get_status().free_bytes, 4 * kExtentSize);
-  ASSERT_EQ(reserve_send_space(45), 0);
+  ASSERT_EQ(reserve_send_space(44), 0);
   set_.restart_controller();
-  if (const uint64_t size = set_.get_status().free_bytes; size != 0) set_.create_volume("rest", size);
-  set_.require_ok(set_.write_blocks(volume_, 0, 45));
+  set_.create_volume("rest", kExtentSize);
+  EXPECT_EQ(set_.get_status().free_bytes, 0);
+  set_.require_ok(set_.write_blocks(volume_, 0, 44));
   receive_backup("second");
   expect_error(set_received(false), ErrorCode::kResourceExhausted, "no space");
   set_.get_cluster().suspend_reply_bound_until(kNoDeadline);
@@ -172,6 +187,104 @@ TEST_F(SnapshotReservationTest, BackupIsProtectedDespiteAReserveOnceAGuestUsesIt
   leave_free_extents(0);
   set_.fill_volume(volume_);
   expect_no_expiry();
+}
+
+// A write that precedes the load of the keys would save its blocks again.
+TEST_F(SnapshotReservationTest, TakeoversInAFullSetWasteNoReservedSpace) {
+  set_.create_snapshot(volume_, "s");
+  leave_free_extents(0);
+  set_.require_ok(set_.write_blocks(volume_, 0, 64));
+  for (int takeover_count = 0; takeover_count < 3; ++takeover_count) overwrite_after_takeover();
+  set_.fill_volume(volume_);
+  EXPECT_EQ(set_.get_info(volume_).snapshot_bytes, 7 * kExtentSize);
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, DuplicateKeysOfATakeoverStayReserved) {
+  set_.create_snapshot(volume_, "s");
+  set_.require_ok(set_.write_blocks(volume_, 0, 64));
+  overwrite_after_takeover();
+  set_.wait_until([](const SetStatus& status) { return status.snapshot_space_bytes > 7 * kExtentSize; });
+  set_.restart_controller();
+  set_.run_for(100ms);
+  leave_free_extents(0);
+  set_.fill_volume(volume_);
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, DeletedNewestSnapshotSavesNoBlockThatTheOlderOneHas) {
+  set_.require_ok(set_reserve(8 * kExtentSize));
+  set_.create_snapshot(volume_, "release");
+  set_.fill_volume(volume_);
+  set_.require_ok(set_.delete_snapshot(set_.create_snapshot(volume_, "temporary")));
+  leave_free_extents(0);
+  set_.fill_volume(volume_);
+  set_.restart_controller();
+  set_.fill_volume(volume_);
+  expect_no_expiry();
+}
+
+TEST_F(SnapshotReservationTest, InterruptedCompactionExpiresNothingWithinTheReserve) {
+  VolumeModel& other = set_.create_volume("other", SnapshotSet::kVolumeSize);
+  set_.fill_volume(other);
+  set_.require_ok(set_.call(set_.get_controller().create_snapshots("nightly", {"other"}, 1, kJobCreator)));
+  set_.require_ok(set_reserve(12 * kExtentSize));
+  set_.create_snapshot(volume_, "monday");
+  set_.require_ok(set_.write_blocks(volume_, 0, 52));
+  VolumeModel& middle = set_.create_snapshot(volume_, "tuesday");
+  set_.fill_volume(volume_);
+  set_.create_snapshot(volume_, "wednesday");
+  ASSERT_EQ(set_.get_info(volume_).snapshot_bytes, 12 * kExtentSize);
+  set_.delay_checkpoints(20ms);
+  set_.require_ok(set_.delete_snapshot(middle));
+  set_.wait_until([](const SetStatus& status) { return status.snapshot_bytes == 15 * kExtentSize; });
+  leave_free_extents(0);
+  set_.set_delay_function(nullptr);
+  set_.restart_controller();
+  ASSERT_GE(set_.get_info(volume_).snapshot_bytes, 14 * kExtentSize);
+  set_.fill_volume(other);
+  EXPECT_TRUE(set_.get_info(other).snapshots.at(0).is_expired);
+  EXPECT_EQ(set_.get_status().expired_snapshot_count, 1);
+  set_.verify_set();
+}
+
+TEST(SnapshotCompactionLimitTest, RotationBesideAnOldSnapshotLeavesFewHiddenLogs) {
+  ClusterOptions options = SnapshotSet::make_options();
+  options.stripe_area_size = 8 * kMiB;
+  SnapshotSet set(options);
+  constexpr uint64_t kRoundCount = 40;
+  constexpr uint64_t kChangedBlockCount = 16;
+  VolumeModel& volume = set.create_volume("db", kRoundCount * kChangedBlockCount * kBlockSize);
+  set.fill_volume(volume);
+  set.create_snapshot(volume, "old");
+  VolumeModel* previous = nullptr;
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    VolumeModel& snapshot = set.create_snapshot(volume, fmt::format("hourly-{}", round));
+    if (previous != nullptr) set.require_ok(set.delete_snapshot(*previous));
+    previous = &snapshot;
+    set.require_ok(set.write_blocks(volume, round * kChangedBlockCount, kChangedBlockCount));
+  }
+  // Each log that is not merged has two extents, and the merged copies of 31 others take 34.
+  set.wait_until([](const SetStatus& status) { return status.snapshot_bytes <= (34 + 2 * 9) * kExtentSize; });
+  set.verify_set();
+}
+
+TEST(SnapshotCompactionLimitTest, CompactionTakesNoMemoryFromReaders) {
+  ClusterOptions options = SnapshotSet::make_options();
+  options.engine.max_snapshot_index_bytes = 1;
+  SnapshotSet set(options);
+  VolumeModel& other = set.create_volume("other", kExtentSize);
+  VolumeModel& other_snapshot = set.create_snapshot(other, "s");
+  set.require_ok(set.write_blocks(other, 0));
+  std::vector<VolumeModel*> snapshots;
+  for (const char* name : {"a", "b", "c"}) {
+    snapshots.push_back(&set.create_snapshot(set.volume, name));
+    set.require_ok(set.write_blocks(set.volume, 0));
+  }
+  set.require_ok(set.delete_snapshot(*snapshots[1]));
+  set.run_for(200ms);
+  EXPECT_EQ(set.get_info(set.volume).snapshot_bytes, 2 * kExtentSize);
+  set.require_ok(set.read_blocks(other_snapshot, 0));
 }
 
 TEST_F(SnapshotReservationTest, NewVolumeTakesItsReserveAtOnce) {

@@ -10,6 +10,7 @@ namespace ecvol::simulator {
 namespace {
 
 constexpr size_t kMaxModelSnapshotCount = 6;
+constexpr uint32_t kJobCreator = 7;
 
 }  // namespace
 
@@ -37,15 +38,23 @@ Task<> Workload::create_snapshots() {
     starts.push_back(tenant_.start_snapshot(*volume));
     volume_names.push_back(volume->name);
   }
+  const bool is_temporary = random_.draw_one_in(4);
   const Status status = co_await repeat_until_decided(
       fmt::format("snapshot {} of {}", name, fmt::join(volume_names, " ")),
-      [&](Controller& controller) { return controller.create_snapshots(name, volume_names, /*unix_seconds=*/1); },
+      [&](Controller& controller) {
+        return controller.create_snapshots(name, volume_names, /*unix_seconds=*/1,
+                                           is_temporary ? kJobCreator : kOperatorCreator);
+      },
       ErrorCode::kAlreadyExists);
   if (!status.ok()) co_return;
-  for (VolumeModel* snapshot : tenant_.add_snapshots(name, starts)) snapshots_.push_back({snapshot});
+  for (VolumeModel* snapshot : tenant_.add_snapshots(name, starts))
+    snapshots_.push_back(
+        {.model = snapshot, .may_expire = is_temporary || volumes_with_reserve_.contains(snapshot->origin)});
 }
 
 Task<> Workload::delete_snapshot(const VolumeModel& snapshot) {
+  const auto old_state = std::ranges::find(snapshots_, &snapshot, &SnapshotState::model);
+  if (old_state != snapshots_.end() && missing_snapshots_.contains(&snapshot)) check_expiry(*old_state);
   std::erase_if(snapshots_, [&](const SnapshotState& state) { return state.model == &snapshot; });
   const std::vector<std::string> volume_names = {snapshot.origin->name};
   const Status status = co_await repeat_until_decided(
@@ -56,7 +65,8 @@ Task<> Workload::delete_snapshot(const VolumeModel& snapshot) {
 }
 
 Task<> Workload::make_bookmark(SnapshotState& snapshot) {
-  snapshot.is_bookmark = true;
+  if (missing_snapshots_.contains(snapshot.model)) check_expiry(snapshot);
+  snapshot.is_bookmark = snapshot.may_expire = true;
   const VolumeModel& model = *snapshot.model;
   const std::vector<std::string> volume_names = {model.origin->name};
   const Status status = co_await repeat_until_decided(
@@ -169,10 +179,21 @@ Task<> Workload::delete_snapshots_of(std::string volume_name) {
 
 Task<> Workload::set_snapshot_reserve() {
   const VolumeModel& volume = *random_.draw_element(volumes_);
-  const uint64_t size = random_.draw_below(2 * volume.size);
-  std::ignore = co_await repeat_until_decided(
-      fmt::format("reserve {} size={}", volume.name, size),
+  std::optional<uint64_t> size;
+  if (!random_.draw_one_in(4)) {
+    size = random_.draw_one_in(2) ? 0 : random_.draw_below(2 * volume.size);
+    volumes_with_reserve_.insert(&volume);
+    for (SnapshotState& state : snapshots_) state.may_expire = state.may_expire || state.model->origin == &volume;
+  }
+  const Status status = co_await repeat_until_decided(
+      fmt::format("reserve {} size={}", volume.name, size ? std::to_string(*size) : "auto"),
       [&](Controller& controller) { return controller.set_snapshot_reserve(volume.name, size); }, ErrorCode::kOk);
+  if (status.ok() && !size) volumes_with_reserve_.erase(&volume);
+}
+
+void Workload::check_expiry(const SnapshotState& snapshot) {
+  if (!snapshot.may_expire && !monitor_.is_data_loss_permitted())
+    scheduler_.fail("N13: snapshot {} has expired without consent", snapshot.model->name);
 }
 
 void Workload::forget_snapshots(const VolumeModel& volume) {
@@ -198,6 +219,7 @@ Task<> Workload::verify_snapshots(Node& node, const VolumeModel& volume, const V
       scheduler_.fail("snapshot {} with size {} is not listed in its order", snapshot.name, snapshot.size);
     }
     const bool is_expired = listed->is_expired;
+    if (is_expired) check_expiry(state);
     if (listed++->is_bookmark != (state.is_bookmark && !is_expired))
       scheduler_.fail("snapshot {} with is_bookmark={} is listed otherwise", snapshot.name, state.is_bookmark);
     const bool has_content = !is_expired && !state.is_bookmark;

@@ -59,10 +59,8 @@ Task<> FaultInjector::degrade_disk() {
   const BlockRange range = draw_unreadable_range();
   disk.add_read_fault(range.first_block, range.block_count,
                       {.delay = failure_delay, .is_cleared_by_write = random_.draw_one_in(2)});
-  monitor_.set_media_errors_slow(disk, failure_delay > 0ms);
   co_await (random_.draw_one_in(2) ? kill_disks() : start_scrub());
   co_await sleep_for(random_.draw_duration({}, 4 * options_.io_timeout));
-  monitor_.set_media_errors_slow(disk, false);
   if (random_.draw_one_in(3)) {
     scheduler_.trace("{} fails permanently", disk.get_name());
     disk.power_off();

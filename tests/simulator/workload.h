@@ -35,6 +35,7 @@ class Workload {
   struct SnapshotState {
     VolumeModel* model = nullptr;
     bool is_bookmark = false;
+    bool may_expire = false;  // It is temporary or a bookmark, or its volume has had a reserve since its creation.
   };
 
   static bool is_undecided(const Status& status) { return absl::IsUnavailable(status) || absl::IsAborted(status); }
@@ -81,6 +82,7 @@ class Workload {
   // An earlier snapshot or bookmark of the same volume, or null.
   VolumeModel* draw_change_base(const VolumeModel& snapshot);
   Task<> set_snapshot_reserve();
+  void check_expiry(const SnapshotState& snapshot);
   void forget_snapshots(const VolumeModel& volume);
   // Whether the snapshot may answer with `status`, whatever the present faults are.
   bool is_snapshot_error_permitted(const VolumeModel& snapshot, const Status& status);
@@ -94,6 +96,7 @@ class Workload {
   std::vector<VolumeModel*> volumes_;
   std::vector<SnapshotState> snapshots_;            // Oldest first. It omits one whose deletion has started.
   std::set<const VolumeModel*> missing_snapshots_;  // A request has not found them.
+  std::set<const VolumeModel*> volumes_with_reserve_;
   uint64_t snapshot_serial_ = 0;
   TaskGroup requests_;
   // The traffic's shape, which differs by seed.

@@ -92,8 +92,8 @@ Catalog::Catalog(Array& array, JournalSpace& journal_space, Lane& catalog_lane, 
                 [this](uint32_t volume_id, StoredTrim trim) {
                   return run_on(catalog_lane_.get_executor(), store_.store_trim(volume_id, trim));
                 },
-                [this](uint32_t log_id, bool may_expire) {
-                  return run_on(catalog_lane_.get_executor(), allocate_log_extent(log_id, may_expire));
+                [this](uint32_t log_id, size_t count, bool may_expire) {
+                  return run_on(catalog_lane_.get_executor(), allocate_log_extents(log_id, count, may_expire));
                 }} {
   for (const VolumeLane& lane : volume_lanes_) drainers_.emplace_back(array_, *lane.lane);
   context_.scope.watch(changed_);
@@ -132,14 +132,15 @@ Result<Catalog::Entry*> Catalog::find_entry(const std::string& name) {
 }
 
 void Catalog::update_free_bytes() {
-  const uint64_t unreserved_count = totals_.is_damaged ? 0 : count_unreserved_extents();
+  const uint64_t unreserved_count =
+      totals_.is_damaged ? 0 : count_usable_extents() - std::min(count_usable_extents(), reserved_extent_count_);
   const uint64_t deleted_count = freeing_extent_count_ - trimmed_extents_.size();
   totals_.free_bytes = (unreserved_count - std::min(unreserved_count, deleted_count)) * layout_.get_extent_size();
   totals_.freeing_bytes = deleted_count * layout_.get_extent_size();
 }
 
 void Catalog::update_totals() {
-  grant_growth_reservations();
+  for (auto& [id, entry] : entries_) grant_growth_reservation(entry);
   update_free_bytes();
   totals_.volume_count = volume_ids_.size();
   count_clones();
@@ -182,7 +183,7 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .snapshot_space_bytes = entry.snapshot_reservation * layout_.get_extent_size(),
           .snapshot_reserve_bytes = volume.snapshot_reserve_extent_count.value_or(0) * layout_.get_extent_size(),
           .has_snapshot_reserve = volume.snapshot_reserve_extent_count.has_value(),
-          .has_unprotected_snapshots = lacks_growth_reservation(volume, entry.logs),
+          .has_unprotected_snapshots = entry.is_unprotected,
           .rollback_name = volume.snapshots.find_available_name(volume.rollback.snapshot_id)};
 }
 
@@ -210,6 +211,10 @@ Result<VolumeInfo> Catalog::get_volume_info(const std::string& name) {
 
 Task<Status> Catalog::wait_for_change(std::string name, uint64_t extent_count, TimePoint deadline) {
   if (totals_.is_damaged) co_return absl::DataLossError("the catalog is damaged, so volumes cannot be changed");
+  const auto needs_no_survey = [&] {
+    return unsurveyed_extent_count_ == 0 || extent_count <= count_unreserved_extents();
+  };
+  co_await context_.scope.wait_until(changed_, needs_no_survey, deadline - context_.options.io_timeout / 2);
   // A short zeroing ends here. After a long one has begun, first writes to the volume wait for it instead.
   const auto needs_no_zeroing = [&] {
     return extent_count <= totals_.free_bytes / layout_.get_extent_size() || extent_count > count_unreserved_extents();
@@ -236,11 +241,12 @@ Task<Status> Catalog::wait_for_pending_change(std::string name, TimePoint deadli
 }
 
 uint64_t Catalog::count_unreserved_extents() const {
-  return count_usable_extents() - std::min(count_usable_extents(), reserved_extent_count_);
+  return count_usable_extents() - std::min(count_usable_extents(), reserved_extent_count_ + unsurveyed_extent_count_);
 }
 
 Status Catalog::check_space(uint64_t extent_count, uint64_t size, size_t volume_count) const {
   if (extent_count <= count_unreserved_extents()) return {};
+  ECVOL_RETURN_IF_ERROR(check_surveys(extent_count));
   const uint64_t extent_size = layout_.get_extent_size();
   return make_error(ErrorCode::kResourceExhausted, "no space for {} of {}: {} are free, which is {} too little{}",
                     volume_count == 1 ? "a volume" : fmt::format("{} volumes", volume_count),

@@ -108,6 +108,9 @@ class Catalog {
   Task<Status> drain(TimePoint deadline);
 
  private:
+  // For wait_for_change(), if the change knows its space only afterwards.
+  static constexpr uint64_t kUnknownExtentCount = UINT64_MAX;
+
   struct Entry {
     VolumeEntry volume;                      // As committed.
     std::optional<VolumeEntry> next_volume;  // Is being committed. The space for both is reserved.
@@ -117,6 +120,8 @@ class Catalog {
     uint64_t open_serial = 0;  // Rises with each new handle.
     uint32_t clone_count = 0;  // As of the last update_totals().
     UndoLogUsage logs;
+    uint64_t unsurveyed_extent_count = 0;  // Its part of `unsurveyed_extent_count_`.
+    bool is_unprotected = false;
     uint64_t snapshot_reservation = 0;  // Its part of `reserved_extent_count_`.
   };
   // One volume of a snapshot's creation.
@@ -127,6 +132,7 @@ class Catalog {
     std::optional<uint32_t> old_data_extent_count;
     uint32_t first_extent = 0;
   };
+  using HiddenEntryEditor = void (*)(const UndoLogUsage& logs, std::vector<SnapshotEntry>& entries, size_t index);
   struct AttributeUpdate {
     std::string name;
     AttributeEditor editor;
@@ -208,6 +214,9 @@ class Catalog {
   void request_compaction();
   Task<> compact_undo_logs();
   Task<> merge_undo_log(uint32_t log_id);
+  bool can_compact() const { return !services_.is_closed && !totals_.is_damaged && !context_.scope.is_stopped(); }
+  // Commits what `editor` does to the list that has the hidden log. It gets the index of that log's entry.
+  Task<bool> change_hidden_entry(uint32_t log_id, HiddenEntryEditor editor);
 
   // catalog_rollback.cc.
   static Status check_no_rollback(const VolumeEntry& volume);
@@ -246,12 +255,19 @@ class Catalog {
   // Gives up the growth of the entry's logs if the set has reserved more than it has.
   void revoke_excess_reservation(Entry& entry);
   // Protects the snapshots that lack their space, as far as that is free.
-  void grant_growth_reservations();
+  void grant_growth_reservation(Entry& entry);
+  // Writes after a takeover may save a block twice, unless the set lacks the space for that.
+  void start_surveys(const absl::flat_hash_set<uint32_t>& volume_ids);
+  Task<> survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state);
+  // kUnavailable if a refusal of `extent_count` extents may be wrong.
+  Status check_surveys(uint64_t extent_count) const;
   // Precedes the cuts at once, so that no extent gets data in between.
   Status open_new_logs(const std::vector<Cut>& cuts);
   // The unreserved extents that logs may take beyond their reserves.
   uint64_t count_extents_for_logs() const;
-  Task<Result<uint32_t>> allocate_log_extent(uint32_t log_id, bool may_expire);
+  Task<Result<std::vector<uint32_t>>> allocate_log_extents(uint32_t log_id, size_t count, bool may_expire);
+  uint64_t count_available_extents(const Entry& entry, uint32_t log_id, LogAllocation allocation,
+                                   uint64_t max_count) const;
   // Null if no snapshot may expire (N13).
   const Entry* choose_victim(const Entry& requester) const;
   Task<> expire_snapshot(const Entry& entry);
@@ -308,7 +324,8 @@ class Catalog {
   absl::btree_set<uint32_t> free_extents_;
   absl::btree_set<uint32_t> unzeroed_extents_;  // No record names them. zero_extents() runs while there are any.
   std::vector<ExtentRun> system_extents_;
-  uint64_t reserved_extent_count_ = 0;  // By volumes, their snapshots and system extents.
+  uint64_t reserved_extent_count_ = 0;    // By volumes, their snapshots and system extents.
+  uint64_t unsurveyed_extent_count_ = 0;  // The surveys in progress may add these to the reserved ones.
   uint64_t freeing_extent_count_ = 0;
   absl::btree_set<uint32_t> trimmed_extents_;                // The freeing extents whose space a volume still reserves.
   uint64_t blocked_extent_count_ = 0;                        // The freeing extents that wait for a member.

@@ -10,24 +10,40 @@ namespace ecvol {
 
 void Catalog::update_snapshot_reservation(Entry& entry) {
   uint64_t count = count_reserved_extents(layout_, entry.volume, entry.logs);
-  if (entry.next_volume) count = std::max(count, count_reserved_extents(layout_, *entry.next_volume, entry.logs));
-  reserved_extent_count_ += count - entry.snapshot_reservation;
-  totals_.snapshot_space_bytes += (count - entry.snapshot_reservation) * layout_.get_extent_size();
-  entry.snapshot_reservation = count;
+  uint64_t unsurveyed_count = count_unsurveyed_extents(entry.volume, entry.logs);
+  if (entry.next_volume) {
+    count = std::max(count, count_reserved_extents(layout_, *entry.next_volume, entry.logs));
+    unsurveyed_count = std::max(unsurveyed_count, count_unsurveyed_extents(*entry.next_volume, entry.logs));
+  }
+  const uint64_t added_count = count - std::exchange(entry.snapshot_reservation, count);
+  reserved_extent_count_ += added_count;
+  totals_.snapshot_space_bytes += added_count * layout_.get_extent_size();
+  unsurveyed_extent_count_ += unsurveyed_count - std::exchange(entry.unsurveyed_extent_count, unsurveyed_count);
+  const bool is_unprotected = entry.logs.is_surveyed && lacks_growth_reservation(entry.volume, entry.logs);
+  if (std::exchange(entry.is_unprotected, is_unprotected) != is_unprotected)
+    is_unprotected ? ++totals_.unprotected_volume_count : --totals_.unprotected_volume_count;
 }
 
 uint64_t Catalog::count_added_extents(std::span<const VolumeEntry> volumes) const {
   uint64_t added_count = 0;
   for (const VolumeEntry& volume : volumes) {
     const Entry& entry = entries_.at(volume.id);
-    added_count += std::max(count_reserved_extents(layout_, volume, entry.logs), entry.snapshot_reservation) -
-                   entry.snapshot_reservation;
+    const uint64_t old_count = entry.snapshot_reservation + entry.unsurveyed_extent_count;
+    const uint64_t count =
+        count_reserved_extents(layout_, volume, entry.logs) + count_unsurveyed_extents(volume, entry.logs);
+    added_count += std::max(count, old_count) - old_count;
   }
   return added_count;
 }
 
+Status Catalog::check_surveys(uint64_t extent_count) const {
+  if (unsurveyed_extent_count_ == 0 || reserved_extent_count_ + extent_count > count_usable_extents()) return {};
+  return absl::UnavailableError("the free space is unknown until the snapshots are loaded; repeat the command");
+}
+
 Status Catalog::check_snapshot_space(uint64_t extent_count, std::string_view subject) const {
   if (extent_count <= count_extents_for_logs()) return {};
+  ECVOL_RETURN_IF_ERROR(check_surveys(extent_count));
   return make_error(ErrorCode::kResourceExhausted,
                     "no space for {}: it needs {} more, and {} are free; delete snapshots or volumes, or let "
                     "snapshots other than backups expire with `ecvol volume set NAME --snapshot-reserve SIZE`",
@@ -66,18 +82,52 @@ void Catalog::revoke_excess_reservation(Entry& entry) {
   set_data_extent_count(entry, std::nullopt);
 }
 
-void Catalog::grant_growth_reservations() {
-  for (auto& [id, entry] : entries_) {
-    UndoLogUsage& logs = entry.logs;
-    if (totals_.is_damaged || entry.next_volume || creating_volume_ids_.contains(id) ||
-        !lacks_growth_reservation(entry.volume, logs)) {
-      continue;
-    }
-    // Each block that has had data at the cut is in an allocated extent, or has a copy in the log.
+void Catalog::grant_growth_reservation(Entry& entry) {
+  if (!entry.is_unprotected || totals_.is_damaged || entry.next_volume ||
+      creating_volume_ids_.contains(entry.volume.id))
+    return;
+  UndoLogUsage logs = entry.logs;
+  logs.wasted_weight += std::exchange(logs.unreserved_weight, 0);
+  // Each block that has had data at the cut is in an allocated extent, or has a copy in the log.
+  if (!get_data_extent_count(entry.volume, logs))
     logs.granted_data_extent_count = count_data_extents(entry) + logs.count_extents(logs.open_log_id);
-    if (count_added_extents({&entry.volume, 1}) > count_extents_for_logs()) logs.granted_data_extent_count.reset();
-    update_snapshot_reservation(entry);
+  if (count_reserved_extents(layout_, entry.volume, logs) > entry.snapshot_reservation + count_extents_for_logs())
+    return;
+  entry.logs = std::move(logs);
+  update_snapshot_reservation(entry);
+}
+
+void Catalog::start_surveys(const absl::flat_hash_set<uint32_t>& volume_ids) {
+  const auto has_limited_space = [](const Entry& entry) {
+    return entry.unsurveyed_extent_count != 0 || entry.volume.snapshot_reserve_extent_count.value_or(0) != 0;
+  };
+  uint64_t extent_count = reserved_extent_count_;
+  for (const auto& [id, entry] : entries_)
+    extent_count += has_limited_space(entry) ? entry.logs.count_extents(entry.logs.open_log_id) : 0;
+  for (const auto& [id, entry] : entries_) {
+    if (!volume_ids.contains(id) || entry.logs.is_surveyed) continue;
+    if (extent_count > count_usable_extents() && has_limited_space(entry)) entry.state->forbid_duplicate_keys();
+    context_.scope.get_tasks().spawn(survey_open_log(entry.logs.open_log_id, entry.state));
   }
+}
+
+Task<> Catalog::survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state) {
+  const uint64_t wasted_weight = co_await run_on(state->get_executor(), state->survey_open_log(log_id));
+  Entry* const entry = find_log_entry(log_id);
+  if (entry == nullptr || entry->logs.open_log_id != log_id || context_.scope.is_stopped()) co_return;
+  const bool had_unsurveyed_extents = entry->unsurveyed_extent_count != 0;
+  entry->logs.is_surveyed = true;
+  entry->logs.wasted_weight = wasted_weight;
+  update_snapshot_reservation(*entry);
+  // Only damage beyond p wastes more than the set has had free.
+  if (reserved_extent_count_ > count_usable_extents() && !creating_volume_ids_.contains(entry->volume.id)) {
+    entry->logs.unreserved_weight = std::exchange(entry->logs.wasted_weight, 0);
+    update_snapshot_reservation(*entry);
+  }
+  grant_growth_reservation(*entry);
+  if (had_unsurveyed_extents && unsurveyed_extent_count_ == 0) update_totals();
+  update_free_bytes();
+  changed_.notify_all();
 }
 
 // Tenants have written since add_pending_snapshots(), so its check is repeated. Changes nothing after an error.
@@ -96,7 +146,7 @@ Status Catalog::open_new_logs(const std::vector<Cut>& cuts) {
     VolumeEntry volume = entry->volume;
     if (volume.data_extent_count) volume.data_extent_count = count_data_extents(*entry);
     const UndoLogUsage logs{.extents_by_log = entry->logs.extents_by_log, .open_log_id = cut.log_id};
-    old_count += entry->snapshot_reservation;
+    old_count += entry->snapshot_reservation + entry->unsurveyed_extent_count;
     new_count += count_reserved_extents(layout_, volume, logs);
     openings.push_back({entry, cut.log_id, volume.data_extent_count});
   }
@@ -115,7 +165,7 @@ uint64_t Catalog::count_extents_for_logs() const {
   return count_unreserved_extents() - std::min(count_unreserved_extents(), blocked_extent_count_);
 }
 
-Task<Result<uint32_t>> Catalog::allocate_log_extent(uint32_t log_id, bool may_expire) {
+Task<Result<std::vector<uint32_t>>> Catalog::allocate_log_extents(uint32_t log_id, size_t count, bool may_expire) {
   Entry* entry = nullptr;
   while (true) {
     const uint64_t ticket = changed_.get_ticket();
@@ -125,29 +175,49 @@ Task<Result<uint32_t>> Catalog::allocate_log_extent(uint32_t log_id, bool may_ex
     LogAllocation allocation = may_expire ? LogAllocation::kWrite : LogAllocation::kPrefetch;
     if (log_id != entry->logs.open_log_id)
       allocation = log_id > entry->logs.open_log_id ? LogAllocation::kCut : LogAllocation::kMerge;
-    const ExtentSource source = choose_extent_source(layout_, entry->volume, entry->logs, allocation);
-    const bool has_space =
-        source == ExtentSource::kReservation || (source == ExtentSource::kFreeSpace && count_extents_for_logs() != 0);
-    if (has_space && !free_extents_.empty()) break;
-    const Entry* const victim = !has_space && allocation == LogAllocation::kWrite ? choose_victim(*entry) : nullptr;
-    if (has_space ? freeing_extent_count_ == blocked_extent_count_
-                  : victim == nullptr && !(is_changing_ && allocation == LogAllocation::kWrite))
-      co_return absl::ResourceExhaustedError("no extent is free for the snapshot's undo log");
-    if (has_space || is_changing_) {
-      co_await changed_.wait(ticket);
-    } else {
+    const uint64_t space_count = count_available_extents(*entry, log_id, allocation, count);
+    const bool needs_space = allocation == LogAllocation::kWrite && space_count < count;
+    const bool may_get_space = is_changing_ || unsurveyed_extent_count_ != 0;
+    const Entry* const victim = needs_space && !may_get_space ? choose_victim(*entry) : nullptr;
+    if (victim != nullptr) {
       co_await expire_snapshot(*victim);
+      continue;
     }
+    if (space_count != 0 && !free_extents_.empty()) {
+      count = std::min<uint64_t>(space_count, free_extents_.size());
+      break;
+    }
+    if (space_count != 0 ? freeing_extent_count_ == blocked_extent_count_ : !needs_space || !may_get_space)
+      co_return absl::ResourceExhaustedError("no extent is free for the snapshot's undo log");
+    co_await changed_.wait(ticket);
   }
-  const uint32_t extent = free_extents_.extract(free_extents_.begin()).value();
-  std::vector<uint32_t>& extents = entry->logs.extents_by_log.at(log_id);
-  const ExtentOwner owner{log_id, static_cast<uint32_t>(extents.size())};
-  extents.push_back(extent);
-  totals_.snapshot_bytes += layout_.get_extent_size();
+  std::vector<uint32_t>& log_extents = entry->logs.extents_by_log.at(log_id);
+  std::vector<uint32_t> extents;
+  std::vector<Task<bool>> commits;
+  while (extents.size() < count) {
+    extents.push_back(free_extents_.extract(free_extents_.begin()).value());
+    commits.push_back(
+        rewrite_rows(commit_allocation(extents.back(), {log_id, static_cast<uint32_t>(log_extents.size())})));
+    log_extents.push_back(extents.back());
+  }
+  totals_.snapshot_bytes += count * layout_.get_extent_size();
   update_snapshot_reservation(*entry);
   update_free_bytes();
-  if (!co_await rewrite_rows(commit_allocation(extent, owner))) co_return context_.make_wait_error("the catalog");
-  co_return extent;
+  if (std::ranges::count(co_await run_all(std::move(commits)), false) != 0)
+    co_return context_.make_wait_error("the catalog");
+  co_return extents;
+}
+
+uint64_t Catalog::count_available_extents(const Entry& entry, uint32_t log_id, LogAllocation allocation,
+                                          uint64_t max_count) const {
+  UndoLogUsage logs = entry.logs;
+  uint64_t free_count = count_extents_for_logs();
+  for (uint64_t count = 0; count < max_count; ++count) {
+    const ExtentSource source = choose_extent_source(layout_, entry.volume, logs, allocation);
+    if (source == ExtentSource::kNone || (source == ExtentSource::kFreeSpace && free_count-- == 0)) return count;
+    logs.extents_by_log.at(log_id).push_back(kMissingLogExtent);
+  }
+  return max_count;
 }
 
 const Catalog::Entry* Catalog::choose_victim(const Entry& requester) const {
@@ -181,6 +251,7 @@ std::optional<uint32_t> Catalog::count_reserve_extents(std::optional<uint64_t> s
 
 Status Catalog::check_reserve_space(uint64_t extent_count, uint64_t reserve_count) const {
   if (extent_count <= count_extents_for_logs()) return {};
+  ECVOL_RETURN_IF_ERROR(check_surveys(extent_count));
   return make_error(ErrorCode::kResourceExhausted, "no space for a snapshot reserve of {}{}: {} are free",
                     format_size(reserve_count * layout_.get_extent_size()),
                     reserve_count == layout_.extent_count ? " or more" : "",
@@ -190,7 +261,7 @@ Status Catalog::check_reserve_space(uint64_t extent_count, uint64_t reserve_coun
 Task<Status> Catalog::set_snapshot_reserve(std::string name, std::optional<uint64_t> size) {
   const TimePoint deadline = context_.get_io_deadline();
   do {
-    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, 0, deadline));
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, kUnknownExtentCount, deadline));
     Result<std::vector<VolumeEntry>> volumes = copy_volume_entries({name});
     if (!volumes.ok()) co_return volumes.status();
     VolumeEntry& volume = volumes->front();
@@ -212,9 +283,9 @@ Task<Result<uint64_t>> Catalog::reserve_send_space(std::string name, std::option
   const uint32_t log_id = (*entry)->logs.open_log_id;
   const uint64_t block_count = std::min(saved_block_count.value_or(0), state->get_size() / kBlockSize);
   const Result<uint64_t> log_extent_count =
-      log_id == 0 ? 0 : (*entry)->logs.count_extents(log_id) + count_undo_extents(layout_, block_count);
+      co_await run_on(state->get_executor(), state->count_log_extents(block_count, deadline));
   if (!log_extent_count.ok()) co_return log_extent_count.status();
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, 0, deadline));
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, kUnknownExtentCount, deadline));
   entry = find_entry(name);
   if (!entry.ok()) co_return entry.status();
   const UndoLogUsage& logs = (*entry)->logs;
@@ -225,8 +296,10 @@ Task<Result<uint64_t>> Catalog::reserve_send_space(std::string name, std::option
   const uint64_t added_log_count = *log_extent_count - std::min(*log_extent_count, logs.count_extents(log_id));
   const uint32_t extent_count = saved_block_count ? count_charged_extents(volume, logs) + added_log_count + 1 : 0;
   if (std::exchange(volume.send_reserve_extent_count, extent_count) == extent_count) co_return 0;
-  if (const uint64_t count = count_added_extents(volumes); count > count_extents_for_logs())
+  if (const uint64_t count = count_added_extents(volumes); count > count_extents_for_logs()) {
+    ECVOL_CO_RETURN_IF_ERROR(check_surveys(count));
     co_return (count - count_extents_for_logs()) * layout_.get_extent_size();
+  }
   ECVOL_CO_RETURN_IF_ERROR(check_entry_change(volume));
   ECVOL_CO_RETURN_IF_ERROR(co_await apply_checked_change(commit_snapshot_change(std::move(volumes)), deadline));
   co_return 0;
@@ -235,17 +308,14 @@ Task<Result<uint64_t>> Catalog::reserve_send_space(std::string name, std::option
 void Catalog::count_snapshots() {
   uint64_t available_count = 0;
   uint64_t expired_count = 0;
-  uint64_t unprotected_count = 0;
   uint64_t extent_count = 0;
   for (const auto& [id, entry] : entries_) {
     available_count += entry.volume.snapshots.count_entries(SnapshotState::kAvailable);
     expired_count += entry.volume.snapshots.count_entries(SnapshotState::kExpired);
-    unprotected_count += lacks_growth_reservation(entry.volume, entry.logs) ? 1 : 0;
     extent_count += entry.logs.count_extents();
   }
   totals_.snapshot_count = available_count;
   totals_.expired_snapshot_count = expired_count;
-  totals_.unprotected_volume_count = unprotected_count;
   totals_.snapshot_bytes = extent_count * layout_.get_extent_size();
 }
 

@@ -204,7 +204,7 @@ Task<Result<std::vector<VolumeEntry>>> Catalog::wait_for_volumes(const std::vect
                                                                  TimePoint deadline) {
   const auto is_busy = [&](const VolumeEntry& volume) { return busy_ids.contains(volume.id); };
   while (true) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", kUnknownExtentCount, deadline));
     Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(names);
     if (!volumes.ok() || std::ranges::none_of(*volumes, is_busy)) co_return volumes;
     const auto has_changed = [&, ticket = changed_.get_ticket()] { return changed_.get_ticket() != ticket; };
@@ -301,13 +301,13 @@ Task<Status> Catalog::run_creation(std::vector<VolumeEntry> volumes, TimePoint d
 
 // No volume takes a write from its cut until all are cut, so the group has a prefix of any dependent writes (N12).
 Task<Status> Catalog::cut_volumes(std::vector<Cut>& cuts, TimePoint deadline) {
-  std::vector<Task<Result<uint32_t>>> allocations;
+  std::vector<Task<Result<std::vector<uint32_t>>>> allocations;
   allocations.reserve(cuts.size());
-  for (const Cut& cut : cuts) allocations.push_back(allocate_log_extent(cut.log_id, /*may_expire=*/false));
-  const std::vector<Result<uint32_t>> extents = co_await run_all(std::move(allocations));
+  for (const Cut& cut : cuts) allocations.push_back(allocate_log_extents(cut.log_id, 1, /*may_expire=*/false));
+  const auto extents = co_await run_all(std::move(allocations));
   for (size_t index = 0; index < cuts.size(); ++index) {
     if (!extents[index].ok()) co_return extents[index].status();
-    cuts[index].first_extent = *extents[index];
+    cuts[index].first_extent = extents[index]->front();
   }
   // The caller has got an error, and the volumes may have changed since.
   if (get_time() >= array_.sessions.postpone_deadline(deadline)) co_return context_.make_wait_error("the catalog");

@@ -20,7 +20,8 @@ void Catalog::load_undo_logs(const absl::flat_hash_set<uint32_t>& volume_ids) {
     if (!volume_ids.contains(id)) continue;
     recover_snapshots(entry, region.get_snapshot_epoch(id));
     list_undo_logs(entry);
-    if (!entry.logs.extents_by_log.empty()) entry.logs.open_log_id = entry.logs.extents_by_log.rbegin()->first;
+    entry.logs.is_surveyed = entry.logs.extents_by_log.empty();
+    if (!entry.logs.is_surveyed) entry.logs.open_log_id = entry.logs.extents_by_log.rbegin()->first;
   }
   // The logs of a damaged catalog are neither read nor written.
   for (uint32_t extent = layout_.get_first_volume_extent(); extent < layout_.extent_count && !totals_.is_damaged;
@@ -41,6 +42,7 @@ void Catalog::load_undo_logs(const absl::flat_hash_set<uint32_t>& volume_ids) {
   for (auto& [id, entry] : entries_ | std::views::reverse) {
     if (count_growth_extents(layout_, entry.volume, entry.logs) != 0) revoke_excess_reservation(entry);
   }
+  start_surveys(volume_ids);
 }
 
 // Every later load decides the same, so the store may keep the old list until the entry changes.

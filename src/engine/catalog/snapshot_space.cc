@@ -40,10 +40,8 @@ uint64_t count_log_growth(const Layout& layout, const VolumeEntry& volume, const
   const uint64_t block_count = volume.size / kBlockSize;
   const uint64_t weight =
       get_undo_weight(block_count, std::min(block_count, *data_extent_count * layout.get_extent_block_count()));
-  const std::optional<uint64_t> wasted_weight = log_id == usage.open_log_id ? usage.wasted_weight : 0;
-  // Any stored key may be a duplicate.
-  if (!wasted_weight) return count_extents_for_weight(layout, weight);
-  return count_missing_extents(usage, log_id, count_extents_for_weight(layout, weight + *wasted_weight));
+  const uint64_t wasted_weight = log_id == usage.open_log_id ? usage.wasted_weight : 0;
+  return count_missing_extents(usage, log_id, count_extents_for_weight(layout, weight + wasted_weight));
 }
 
 uint64_t count_fixed_reserve(const VolumeEntry& volume) {
@@ -81,8 +79,8 @@ bool needs_growth_reservation(const VolumeEntry& volume) {
 }
 
 bool lacks_growth_reservation(const VolumeEntry& volume, const UndoLogUsage& usage) {
-  return !get_data_extent_count(volume, usage) && needs_growth_reservation(volume) &&
-         !is_unmarked_send_target(volume, usage);
+  if (!needs_growth_reservation(volume)) return false;
+  return get_data_extent_count(volume, usage) ? usage.unreserved_weight != 0 : !is_unmarked_send_target(volume, usage);
 }
 
 // Until its cut, a new log may be abandoned, and the open one then continues.
@@ -104,6 +102,11 @@ uint64_t count_reserved_extents(const Layout& layout, const VolumeEntry& volume,
                   merged_count + count_fixed_reserve(volume));
 }
 
+uint64_t count_unsurveyed_extents(const VolumeEntry& volume, const UndoLogUsage& usage) {
+  const bool has_growth = get_data_extent_count(volume, usage) && needs_growth_reservation(volume);
+  return has_growth && !usage.is_surveyed ? usage.count_extents(usage.open_log_id) : 0;
+}
+
 uint32_t count_rollback_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
                                 uint64_t added_count) {
   if (get_data_extent_count(volume, usage) && needs_growth_reservation(volume))
@@ -123,7 +126,7 @@ ExtentSource choose_extent_source(const Layout& layout, const VolumeEntry& volum
   if (is_prefetch && !may_expire && get_expiry_rank(volume, usage, /*is_requester=*/true).value_or(0) != 0)
     return ExtentSource::kNone;
   if (count_log_growth(layout, volume, usage, usage.open_log_id) != 0)
-    return usage.wasted_weight ? ExtentSource::kReservation : ExtentSource::kFreeSpace;
+    return usage.is_surveyed ? ExtentSource::kReservation : ExtentSource::kFreeSpace;
   // The last extent of a send's reserve is for its snapshot, and so is one of any reserve during a creation.
   const uint64_t kept_count = std::max<uint64_t>(is_prefetch && volume.send_reserve_extent_count != 0 ? 1 : 0,
                                                  count_growth_extents(layout, volume, usage) != 0 ? 1 : 0);
@@ -137,7 +140,8 @@ std::optional<uint64_t> get_expiry_rank(const VolumeEntry& volume, const UndoLog
   if (first == nullptr || volume.is_rolling_back()) return std::nullopt;
   if (is_protected(volume, *first)) {
     // Without the space for both, a live write precedes a snapshot, and a backup precedes the write.
-    const bool may_expire = is_requester && first->origin == 0 && lacks_growth_reservation(volume, usage);
+    const bool may_expire = is_requester && first->origin == 0 && !get_data_extent_count(volume, usage) &&
+                            lacks_growth_reservation(volume, usage);
     return may_expire ? std::optional<uint64_t>(0) : std::nullopt;
   }
   const uint64_t extent_count = count_charged_extents(volume, usage) + (is_requester ? 1 : 0);

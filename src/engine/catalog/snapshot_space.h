@@ -17,8 +17,10 @@ struct UndoLogUsage {
   // Has each log that the lane may use. Includes the allocations in progress.
   std::map<uint32_t, std::vector<uint32_t>> extents_by_log;
   uint32_t open_log_id = 0;  // Takes the keys of writes. A later log waits for its cut.
-  // Of the open log's duplicate keys and unusable blocks, as get_undo_weight() counts. Nothing until they are counted.
-  std::optional<uint64_t> wasted_weight = 0;
+  // Of the open log's duplicate keys and unusable blocks, as get_undo_weight() counts. Both are 0 until its survey.
+  uint64_t wasted_weight = 0;
+  uint64_t unreserved_weight = 0;  // In place of the former, while the set lacks the space for it.
+  bool is_surveyed = true;
   // Stands in for VolumeEntry::data_extent_count, if that is unset and the set has had the space.
   std::optional<uint32_t> granted_data_extent_count{};
 };
@@ -36,7 +38,7 @@ std::optional<uint32_t> get_data_extent_count(const VolumeEntry& volume, const U
 bool is_protected(const VolumeEntry& volume, const SnapshotEntry& snapshot);
 // Whether a protected snapshot depends on space for the writes of tenants.
 bool needs_growth_reservation(const VolumeEntry& volume);
-// Whether that space is missing.
+// Whether that space, or a part of it, is missing.
 bool lacks_growth_reservation(const VolumeEntry& volume, const UndoLogUsage& usage);
 // The extents that the logs may still take whatever tenants write, if those are reserved.
 uint64_t count_growth_extents(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage);
@@ -44,6 +46,8 @@ uint64_t count_growth_extents(const Layout& layout, const VolumeEntry& volume, c
 uint64_t count_charged_extents(const VolumeEntry& volume, const UndoLogUsage& usage);
 // The extents of the logs, and all that are set aside for them.
 uint64_t count_reserved_extents(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage);
+// What the survey of the open log may add to those.
+uint64_t count_unsurveyed_extents(const VolumeEntry& volume, const UndoLogUsage& usage);
 // StoredRollback::reserve_extent_count, if the open log takes at most `added_count` further extents for the rollback.
 uint32_t count_rollback_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
                                 uint64_t added_count);

@@ -44,15 +44,34 @@ inline uint64_t count_undo_extents(const Layout& layout, uint64_t count) {
   return divide_rounding_up(count, block_count - divide_rounding_up(block_count, kUndoKeysPerBlock + 1));
 }
 
+// The position after one more key, which starts the next extent if it does not fit.
+inline UndoPosition append_undo_key(const Layout& layout, UndoPosition position, UndoKind kind) {
+  const bool fits = position.add_key(kind).count_used_blocks() <= layout.get_extent_block_count();
+  return (fits ? position : UndoPosition{position.extent_index + 1}).add_key(kind);
+}
+
 // The space of `key_count` keys of which `copy_count` have a copy, in units of a key.
 inline uint64_t get_undo_weight(uint64_t key_count, uint64_t copy_count) {
   return key_count + copy_count * kUndoKeysPerBlock;
 }
 
-// The extents that suffice for keys of that weight in any order. A log leaves less than one block of an extent unused,
-// or exactly one if its last key block is full.
+// A log starts its next extent only after keys of this weight, unless it cannot find its end at a takeover.
+inline uint64_t get_extent_weight(const Layout& layout) {
+  return (layout.get_extent_block_count() - 1) * kUndoKeysPerBlock;
+}
+
+// The extents that suffice for keys of that weight in any order.
 inline uint64_t count_extents_for_weight(const Layout& layout, uint64_t weight) {
-  return divide_rounding_up(weight, (layout.get_extent_block_count() - 1) * kUndoKeysPerBlock);
+  return divide_rounding_up(weight, get_extent_weight(layout));
+}
+
+// The extents of a log that is at `head` and gets `key_count` further keys, which may have copies.
+inline uint64_t count_extents_after(const Layout& layout, UndoPosition head, uint64_t key_count, bool may_copy) {
+  const uint64_t copy_count = head.slot_count + (may_copy ? key_count : 0);
+  const UndoPosition end{head.extent_index, head.key_count + key_count, copy_count};
+  if (end.key_count == 0) return head.extent_index;
+  if (end.count_used_blocks() <= layout.get_extent_block_count()) return head.extent_index + 1;
+  return head.extent_index + count_extents_for_weight(layout, get_undo_weight(end.key_count, copy_count));
 }
 
 // Slots fill one row after another, so that their destage reads nothing.

@@ -208,13 +208,12 @@ Task<Result<bool>> UndoLog::search_extent_end(UndoPosition& cursor, KeyBlock& la
 // extent (N8).
 Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
   auto extent_index = static_cast<uint32_t>(extents_.size());
-  bool was_searched = false;
   while (extent_index > 0 && head_ == UndoPosition()) {
     UndoPosition cursor{--extent_index};
     Status status = co_await load_extent(cursor, &head_block_, kMaxHeadScanKeyBlockCount);
-    was_searched = status.ok() && cursor.key_count >= kMaxHeadScanKeyBlockCount * kUndoKeysPerBlock &&
-                   head_block_.get_key_count() == 0;
-    if (was_searched) status = co_await repeat_step([&] { return search_extent_end(cursor, head_block_); });
+    const bool is_searched = status.ok() && cursor.key_count >= kMaxHeadScanKeyBlockCount * kUndoKeysPerBlock &&
+                             head_block_.get_key_count() == 0;
+    if (is_searched) status = co_await repeat_step([&] { return search_extent_end(cursor, head_block_); });
     if (!status.ok()) {
       head_ = {extent_index + 1};
       head_block_ = {};
@@ -225,11 +224,6 @@ Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
   committed_end_ = head_;
   is_loaded_ = true;
   changed_.notify_all();
-  if (was_searched) ++extent_index;
-  while (extent_index > 0 && !is_sealed_ && !context_.scope.is_stopped()) {
-    UndoPosition cursor{--extent_index};
-    (co_await load_extent(cursor, nullptr)).IgnoreError();
-  }
 }
 
 size_t UndoLog::append_blocks(std::span<OldBlock> blocks) {
@@ -263,7 +257,7 @@ size_t UndoLog::append_blocks(std::span<OldBlock> blocks) {
   flush_keys();
   if (head_.extent_index + 1 == extents_.size() && 2 * head_.count_used_blocks() > layout.get_extent_block_count() &&
       !is_sealed_ && !is_allocating_ && std::exchange(prefetch_extent_count_, extents_.size()) != extents_.size()) {
-    context_.scope.get_tasks().spawn(allocate_extent(shared_from_this(), /*may_expire=*/false));
+    context_.scope.get_tasks().spawn(allocate_extents(shared_from_this(), 1, /*may_expire=*/false));
   }
   return count;
 }
@@ -273,7 +267,7 @@ Task<Status> UndoLog::append_merged_blocks(std::span<OldBlock> blocks, std::func
     blocks = blocks.subspan(append_blocks(blocks));
     if (blocks.empty()) co_return Status{};
     const size_t extent_count = extents_.size();
-    if (!is_allocating_) co_await allocate_extent(shared_from_this(), /*may_expire=*/false);
+    if (!is_allocating_) co_await allocate_extents(shared_from_this(), 1, /*may_expire=*/false);
     co_await changed_.wait_until([this] { return !is_allocating_; });
     if (extents_.size() == extent_count) break;
   }
@@ -301,18 +295,26 @@ bool UndoLog::has_uncommitted_keys() {
   return !queued_requests_.empty();
 }
 
-Task<> UndoLog::allocate_extent([[maybe_unused]] std::shared_ptr<UndoLog> self, bool may_expire) {
+Task<> UndoLog::allocate_extents([[maybe_unused]] std::shared_ptr<UndoLog> self, size_t count, bool may_expire) {
   is_allocating_ = true;
-  const Result<uint32_t> extent = co_await services_.allocate_extent(may_expire);
-  if (extent.ok()) extents_.push_back(*extent);
-  has_allocation_failed_ = may_expire && !extent.ok();
+  const Result<std::vector<uint32_t>> extents = co_await services_.allocate_extents(count, may_expire);
+  if (extents.ok()) extents_.insert(extents_.end(), extents->begin(), extents->end());
+  has_allocation_failed_ = may_expire && !extents.ok();
   is_allocating_ = false;
   changed_.notify_all();
 }
 
-Task<Status> UndoLog::wait_for_extent(RequestDeadline deadline, std::function<bool()> is_blocked) {
+Task<Status> UndoLog::wait_for_extents(std::span<const OldBlock> blocks, RequestDeadline deadline,
+                                       std::function<bool()> is_blocked) {
   Sessions& sessions = services_.sessions;
-  if (!is_allocating_) context_.scope.get_tasks().spawn(allocate_extent(shared_from_this(), /*may_expire=*/true));
+  UndoPosition end = head_;
+  for (const OldBlock& block : blocks) {
+    if (!saved_blocks_.contains(block.key.block)) end = append_undo_key(context_.layout, end, block.key.kind);
+  }
+  // One request for all, because each may wait for an expiry and for the zeroing of the freed extents.
+  const size_t count = end.extent_index + 1 - extents_.size();
+  if (!is_allocating_)
+    context_.scope.get_tasks().spawn(allocate_extents(shared_from_this(), count, /*may_expire=*/true));
   const auto is_finished = [this] { return !is_allocating_ || is_sealed_; };
   bool can_continue = co_await sessions.wait_for_request(changed_, is_finished, deadline, is_blocked);
   // An allocation within the reserve fails while every released extent waits for an undetermined row (W4).

@@ -25,8 +25,8 @@ struct UndoLogServices {
   std::shared_ptr<TimePoint> index_load_time;
   // Queues a request in the volume's stream, so that it commits before the volume's later writes (N1).
   std::function<void(std::shared_ptr<WriteRequest>)> enqueue_request;
-  // Commits the log's next extent (V1). With `may_expire`, snapshots expire if there is no space otherwise.
-  std::function<Task<Result<uint32_t>>(bool may_expire)> allocate_extent;
+  // Commits the log's next 1 to `count` extents (V1). With `may_expire`, snapshots may expire for their space.
+  std::function<Task<Result<std::vector<uint32_t>>>(size_t count, bool may_expire)> allocate_extents;
 };
 
 struct OldBlock {
@@ -43,7 +43,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // The extents are zero, unless seal_log() or start_loading() follows at once.
   UndoLog(UndoLogServices services, uint32_t id, std::vector<uint32_t> extents);
   uint32_t get_id() const { return id_; }
-  // Finds the end of the keys that earlier terms have stored, and then their blocks.
+  // Finds the end of the keys that earlier terms have stored.
   void start_loading();
   bool is_loaded() const { return is_loaded_; }
   Task<Status> wait_until_loaded(RequestDeadline deadline);
@@ -66,11 +66,14 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   const SavedBlocks& get_saved_blocks() const { return saved_blocks_; }
   // Queues the keys and copies of the leading `blocks` that have space, and returns their number.
   size_t append_blocks(std::span<OldBlock> blocks);
-  // Returns after one attempt to get the extent that append_blocks() has lacked. That may have dropped the log.
-  Task<Status> wait_for_extent(RequestDeadline deadline, std::function<bool()> is_blocked);
+  // Returns after one attempt to get the extents that append_blocks() has lacked for `blocks`. That may have dropped
+  // the log.
+  Task<Status> wait_for_extents(std::span<const OldBlock> blocks, RequestDeadline deadline,
+                                std::function<bool()> is_blocked);
   // Queues all of `blocks` in a sealed log, and lets no snapshot expire for their space.
   Task<Status> append_merged_blocks(std::span<OldBlock> blocks, std::function<bool()> is_cancelled);
   size_t get_extent_count() const { return extents_.size(); }
+  UndoPosition get_head() const { return head_; }
   bool has_uncommitted_keys();
 
   // Makes get_index() cover all keys that are committed now, until the caller's next suspension. After an error it has
@@ -112,7 +115,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
                                            absl::FunctionRef<bool(uint64_t index, const Block&)> is_used);
   Task<> load_keys(std::shared_ptr<UndoLog> self);
   void enqueue_keys(std::vector<BlockWrite> copies);
-  Task<> allocate_extent(std::shared_ptr<UndoLog> self, bool may_expire);
+  Task<> allocate_extents(std::shared_ptr<UndoLog> self, size_t count, bool may_expire);
   Task<> release_idle_index(std::shared_ptr<UndoLog> self);
 
   const UndoLogServices services_;

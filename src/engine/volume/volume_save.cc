@@ -42,11 +42,12 @@ void VolumeState::add_undo_log(uint32_t log_id, std::vector<uint32_t> extents) {
     last_save_ = request;
     lane_.get_write_queue().enqueue_request(stream_, std::move(request));
   };
-  const auto allocate_log_extent = [this, log_id](bool may_expire) {
-    return services_.allocate_log_extent(log_id, may_expire);
+  const auto allocate_log_extents = [this, log_id](size_t count, bool may_expire) {
+    return services_.allocate_log_extents(log_id, count, may_expire);
   };
-  UndoLogServices services{context_,        services_.sessions, lane_, services_.snapshot_index_bytes, index_load_time_,
-                           enqueue_request, allocate_log_extent};
+  UndoLogServices services{
+      context_,        services_.sessions,  lane_, services_.snapshot_index_bytes, index_load_time_,
+      enqueue_request, allocate_log_extents};
   undo_logs_.push_back(std::make_shared<UndoLog>(std::move(services), log_id, std::move(extents)));
 }
 
@@ -74,6 +75,7 @@ void VolumeState::set_undo_logs(UndoLogIds ids) {
     return true;
   });
   ECVOL_CHECK(undo_logs_.empty() || undo_logs_.back()->accepts_keys(), id_);
+  if (!log_ids_.hidden.empty()) context_.scope.get_tasks().spawn(restore_inherited_blocks(shared_from_this()));
   if (needs_scan) request_lost_block_scan();
 }
 
@@ -170,6 +172,10 @@ Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBl
     }
     blocks.begin = find_unsaved_block(*log, blocks, skipped_blocks);
     if (blocks.begin == blocks.end) break;
+    if (log->get_id() == awaited_log_id_) {
+      ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_saved_blocks(deadline));
+      continue;
+    }
     // Afterwards no other write changes the blocks until this one is queued (N4).
     if (find_blocking_write(*entry, /*reads_old_data=*/true) != nullptr) {
       ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(entry, /*reads_old_data=*/true, deadline));
@@ -213,7 +219,7 @@ Task<Status> VolumeState::append_old_blocks(UndoLog& log, std::span<OldBlock> bl
     blocks = blocks.subspan(log.append_blocks(blocks));
     if (blocks.empty()) break;
     const std::function<bool()> is_blocked = [&] { return is_allocation_blocked(deadline); };
-    ECVOL_CO_RETURN_IF_ERROR(co_await log.wait_for_extent(deadline, is_blocked));
+    ECVOL_CO_RETURN_IF_ERROR(co_await log.wait_for_extents(blocks, deadline, is_blocked));
   }
   co_return Status{};
 }

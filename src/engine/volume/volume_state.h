@@ -54,8 +54,9 @@ struct VolumeServices {
   std::function<Task<>(uint32_t volume_id, std::vector<uint32_t> extents)> release_extents;
   // Commits the volume's trim in progress (V8). Fails if the scope stops or the volume table is full.
   std::function<Task<TrimStoreResult>(uint32_t volume_id, StoredTrim trim)> store_trim;
-  // As UndoLogServices::allocate_extent.
-  std::function<Task<Result<uint32_t>>(uint32_t log_id, bool may_expire)> allocate_log_extent;
+  // As UndoLogServices::allocate_extents.
+  std::function<Task<Result<std::vector<uint32_t>>>(uint32_t log_id, size_t count, bool may_expire)>
+      allocate_log_extents;
   std::atomic<uint64_t> snapshot_index_bytes = 0;
   std::atomic<size_t> blocked_trim_count = 0;  // Stored trims that wait for damage beyond p.
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
@@ -116,6 +117,13 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   // Before the first request.
   void load_undo_logs(UndoLogIds ids, const std::map<uint32_t, std::vector<uint32_t>>& extents_by_log);
+  // Makes first writes wait for survey_open_log(), so that they add no duplicate key. Before the first request.
+  void forbid_duplicate_keys() { awaited_log_id_ = undo_logs_.back()->get_id(); }
+  // Restores the saved blocks of the loaded log `log_id`, and returns its wasted weight (get_undo_weight()). No later
+  // key of this term adds to that.
+  Task<uint64_t> survey_open_log(uint32_t log_id);
+  // The extents that the open log has after it has saved `block_count` further blocks, at most.
+  Task<Result<uint64_t>> count_log_extents(uint64_t block_count, TimePoint deadline);
   // Drops the logs that are no longer listed.
   void set_undo_logs(UndoLogIds ids);
   // A cut has three steps. The first holds trims back and waits for the one in progress, the second starts the log and
@@ -134,10 +142,11 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // second, which writes the snapshot's blocks until `end_time` and returns a bound on the bytes that remain.
   Task<Result<uint64_t>> prepare_rollback(uint32_t log_id, bool accepts_data_loss);
   Task<Result<uint64_t>> restore_blocks(uint32_t log_id, bool accepts_data_loss, TimePoint end_time);
+  // The extents that merge_undo_log() may add to the log before the hidden log `log_id`. Nothing if it is not due.
+  Task<std::optional<uint64_t>> plan_merge(uint32_t log_id);
   // Appends the keys that an older snapshot needs from a hidden log to the log before it. With true, they are
-  // committed, and the volume no longer uses the hidden log. It gives up unless that frees space within
-  // `max_extent_count`.
-  Task<bool> merge_undo_log(uint32_t log_id, uint64_t max_extent_count);
+  // committed, and the volume no longer uses the hidden log.
+  Task<bool> merge_undo_log(uint32_t log_id);
 
  private:
   // Both of the last two compare blocks without a keyed entry with their parity (K9).
@@ -320,6 +329,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // Ends early if the log is sealed or dropped.
   Task<Status> append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, RequestDeadline deadline);
 
+  // volume_log_space.cc.
+  Task<Status> wait_for_saved_blocks(RequestDeadline deadline);
+  Task<> restore_inherited_blocks(std::shared_ptr<VolumeState> self);
+
   // volume_snapshot_read.cc.
   Status check_snapshot(SnapshotId snapshot, uint64_t offset, uint64_t length) const;
   Task<Status> confirm_snapshot(SnapshotId snapshot, Status status, RequestDeadline deadline);
@@ -336,7 +349,16 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   using UndoLogs = std::vector<std::shared_ptr<UndoLog>>;
   using NeededKeys = std::vector<std::pair<uint64_t, UndoEntry>>;
   bool is_merge_cancelled(const UndoLogs& logs) const;
-  Task<Result<NeededKeys>> find_needed_keys(const UndoLogs& logs, uint64_t first_block);
+  // It stays an upper bound while the log of that snapshot or bookmark is the first of its logs.
+  struct MergeEstimate {
+    uint32_t first_log_id = 0;
+    bool has_content = false;
+    uint64_t extent_count = 0;
+  };
+  // Empty unless `log_id` is hidden and sealed.
+  UndoLogs list_merge_logs(uint32_t log_id) const;
+  // Passes the last log's keys that no other of `logs` has to `consumer`, some at a time.
+  Task<Status> read_needed_keys(const UndoLogs& logs, absl::FunctionRef<Task<Status>(const NeededKeys&)> consumer);
   Task<Status> move_keys(const UndoLogs& logs, std::span<const NeededKeys::value_type> keys);
 
   // volume_lost_blocks.cc.
@@ -382,6 +404,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::vector<std::shared_ptr<UndoLog>> dropped_logs_;  // Their extents may still be in use.
   UndoLogIds log_ids_;
   std::shared_ptr<WriteRequest> last_save_;  // The last request of a log in `stream_`.
+  uint32_t awaited_log_id_ = 0;              // Takes no key until all of its saved blocks are known.
+  // The newest log's saved blocks get those of the logs from the first of these on, if it is the second.
+  std::pair<uint32_t, uint32_t> inherited_log_ids_;
+  std::map<uint32_t, MergeEstimate> merge_estimates_;  // By hidden log.
   uint64_t cut_count_ = 0;
   std::shared_ptr<Rollback> rollback_;  // The progress of restore_blocks() in this term, or null.
   const std::shared_ptr<TimePoint> index_load_time_ = std::make_shared<TimePoint>();  // See UndoLogServices.

@@ -168,8 +168,9 @@ TEST(SnapshotSpaceRuleTest, WeightBoundsTheExtentsOfEveryMixOfKeys) {
       uint64_t copy_count = 0;
       for (uint64_t key_count = 1; key_count < 20000; ++key_count) {
         const UndoKind kind = key_count % period == 0 ? UndoKind::kCopy : UndoKind::kZero;
-        if (head.add_key(kind).count_used_blocks() > layout.get_extent_block_count()) head = {head.extent_index + 1};
-        head = head.add_key(kind);
+        const uint64_t max_extent_count = count_extents_after(layout, head, 1, kind == UndoKind::kCopy);
+        head = append_undo_key(layout, head, kind);
+        ASSERT_LT(head.extent_index, max_extent_count);
         copy_count += kind == UndoKind::kCopy ? 1 : 0;
         ASSERT_LT(head.extent_index, count_extents_for_weight(layout, get_undo_weight(key_count, copy_count)));
       }

@@ -1,0 +1,72 @@
+"""The space of snapshots, and their number, through the command line."""
+
+from daemon_support import run_json
+from harness import MIB, wait_until
+from snapshot_model import check_export, create_filled_volume, list_states, restart_controller, write_random
+from stored_full_snapshot_set import SIZES, STORED_SUFFIX
+from stored_set import load_images, start_on_images
+
+
+def get_health_code(cluster):
+    return cluster.get_status()["health"]["code"]
+
+
+def overwrite_volume(cluster, name, size):
+    content = bytearray(size)
+    write_random(f"{cluster.uri}/{name}", 0, size, content)
+    check_export(f"{cluster.uri}/{name}", content)
+
+
+def start_upgraded_set(start_cluster):
+    cluster = start_on_images(start_cluster, load_images(STORED_SUFFIX))
+    restart_controller(cluster)
+    wait_until(lambda: get_health_code(cluster) == "SNAPSHOTS_UNPROTECTED", "the warning")
+    wait_until(lambda: run_json(cluster, "volume", "show", "small")["snapshot_space_bytes"] > MIB, "the reservation")
+    volumes = run_json(cluster, "volume", "list")
+    assert [volume["name"] for volume in volumes if volume["has_unprotected_snapshots"]] == ["large"]
+    return cluster
+
+
+def test_full_set_keeps_a_snapshot_by_default_and_refuses_the_next(cluster):
+    _, content = create_filled_volume(cluster, "db", 8 * MIB)
+    cluster.run_admin("snapshot", "create", "monday", "db")
+    cluster.create_volume("filler", cluster.get_status()["free_bytes"])
+    overwrite_volume(cluster, "db", 8 * MIB)
+    restart_controller(cluster)
+    overwrite_volume(cluster, "db", 8 * MIB)
+    check_export(f"{cluster.uri}/db/monday", content)
+    assert "--snapshot-reserve" in cluster.run_admin("snapshot", "create", "tuesday", "db", expected_status=1).stderr
+
+
+def test_reserve_of_a_new_volume_is_consent_and_an_expiry_shows_in_health(cluster):
+    cluster.run_admin("volume", "create", "db", "--size", "8MiB", "--snapshot-reserve", "2MiB")
+    overwrite_volume(cluster, "db", 8 * MIB)
+    cluster.create_volume("filler", cluster.get_status()["free_bytes"])
+    cluster.run_admin("snapshot", "create", "monday", "db")
+    assert "no space" in cluster.run_admin("volume", "set", "db", "--snapshot-reserve", "auto", expected_status=1).stderr
+    overwrite_volume(cluster, "db", 8 * MIB)
+    assert list_states(cluster) == {"db/monday": "expired"}
+    assert get_health_code(cluster) == "SNAPSHOTS_EXPIRED"
+    cluster.run_admin("snapshot", "delete", "db/monday")
+    cluster.run_admin("volume", "set", "db", "--snapshot-reserve", "auto")
+    assert get_health_code(cluster) == "OK"
+    assert not run_json(cluster, "volume", "show", "db")["has_snapshot_reserve"]
+
+
+def test_snapshot_of_release_5_is_protected_where_the_space_exists(start_cluster):
+    cluster = start_upgraded_set(start_cluster)
+    for name, size in SIZES.items():
+        overwrite_volume(cluster, name, size)
+    assert list_states(cluster) == {"large/monday": "expired", "small/monday": "ready"}
+    check_export(f"{cluster.uri}/small/monday", b"\1" * SIZES["small"])
+
+
+def test_snapshot_of_release_5_gets_its_space_once_that_is_free(start_cluster):
+    cluster = start_upgraded_set(start_cluster)
+    cluster.run_admin("volume", "delete", "filler")
+    assert get_health_code(cluster) == "OK"
+    status = cluster.get_status()
+    cluster.create_volume("filler", status["free_bytes"] + status["freeing_bytes"])
+    for name, size in SIZES.items():
+        overwrite_volume(cluster, name, size)
+        check_export(f"{cluster.uri}/{name}/monday", b"\1" * size)
