@@ -111,6 +111,19 @@ def test_every_disk_grows_twice_and_then_migrates(clusters, hosts):
     wait_for_holder(clusters[0], "host2")
 
 
+def test_disk_with_a_plain_name_grows_and_migrates_after_a_rename(clusters, hosts):
+    hosts[0].run_commands("ecvol volume create plain --size 8MiB && add_disk plain vdd 's/plain@[^'\\'']*/plain/'")
+    assert 'name="plain"' in hosts[0].run_commands("virsh dumpxml vm1 --xpath //disk/source")
+    assert send_request(hosts[0], "vdd", "write -P 1 0 1M")
+    hosts[0].run_commands("ecvol volume rename plain old && ecvol volume create plain --size 32MiB")
+    for size in (12, 16):
+        hosts[0].run_commands(f"ecvol volume resize old --size {size}MiB && ecvol-agent grow vm1 vdd")
+        assert get_capacity(hosts[0], "vdd") == size * MIB
+    hosts[0].run_commands(MIGRATE)
+    assert send_request(hosts[1], "vdd", "read -P 1 0 1M")
+    assert run_json(clusters[0], "volume", "show", "plain")["attachments"] == []
+
+
 def test_grow_names_what_it_cannot_do(host):
     for arguments, message in (("vm2 vda", "vm2"), ("vm1 vdx", "no NBD disk"), ("vm1 hdc", "no NBD disk"),
                                ("vm1 vda --size 1G", "ecvol volume resize"), ("vm1 vdb --size 1M", "below")):
@@ -284,6 +297,18 @@ def test_every_disk_moves_to_another_set(clusters, hosts):
     hosts[1].run_commands("virsh destroy vm1 --graceful && virsh start vm1")
     verify_disks(hosts[1], 1)
     verify_disks(hosts[1], 2, "1M")
+
+
+def test_shared_volume_moves_only_without_other_clients(clusters, host, start_client):
+    host.run_commands("ecvol volume set data --shared")
+    for uri in (f"{clusters[0].uri}/data", host.agents[0].get_uri("data"), host.agents[0].get_uri("data+ro")):
+        client = start_client(uri)
+        assert "another client" in host.try_commands("move_disk data vdb").stdout
+        client.kill()
+        wait_for_holder(clusters[0], "host1")
+    late_write = 'qemu-io -f raw -c "write 0 4k" "$(get_uri data)"'
+    host.run_commands(f'sleep() {{ [[ $(virsh dumpxml vm1) == *"<mirror"* ]] || ! {late_write}; }}; move_disk data vdb')
+    assert not run_json(clusters[1], "volume", "show", "data")["is_single_writer"]
 
 
 def test_migration_admits_the_disks_of_two_sets(hosts):
