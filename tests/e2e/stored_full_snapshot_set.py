@@ -3,12 +3,12 @@
 With that release in ECVOL_BIN_DIR, `/usr/bin/python3 tests/e2e/stored_full_snapshot_set.py` creates its archive.
 """
 
-from harness import MIB
 from stored_clone_set import create_archive, write_volume
 
 STORED_SUFFIX = "5_unreserved_snapshots"
-SIZES = {"large": 6 * MIB, "small": MIB}
-FREE_SIZE = 2 * MIB
+EXTENT_SIZE = 1280 * 1024
+SIZES = {"large": 3 * EXTENT_SIZE, "small": EXTENT_SIZE}
+FREE_SIZE = 2 * EXTENT_SIZE
 
 
 def create_snapshots(cluster):

@@ -21,7 +21,8 @@ def start_upgraded_set(start_cluster):
     cluster = start_on_images(start_cluster, load_images(STORED_SUFFIX))
     restart_controller(cluster)
     wait_until(lambda: get_health_code(cluster) == "SNAPSHOTS_UNPROTECTED", "the warning")
-    wait_until(lambda: run_json(cluster, "volume", "show", "small")["snapshot_space_bytes"] > MIB, "the reservation")
+    wait_until(lambda: run_json(cluster, "volume", "show", "small")["snapshot_space_bytes"] > SIZES["small"],
+               "the reservation")
     volumes = run_json(cluster, "volume", "list")
     assert [volume["name"] for volume in volumes if volume["has_unprotected_snapshots"]] == ["large"]
     return cluster
@@ -55,6 +56,7 @@ def test_reserve_of_a_new_volume_is_consent_and_an_expiry_shows_in_health(cluste
 
 def test_snapshot_of_release_5_is_protected_where_the_space_exists(start_cluster):
     cluster = start_upgraded_set(start_cluster)
+    cluster.create_volume("rest", cluster.get_status()["free_bytes"])
     for name, size in SIZES.items():
         overwrite_volume(cluster, name, size)
     assert list_states(cluster) == {"large/monday": "expired", "small/monday": "ready"}
