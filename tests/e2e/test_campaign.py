@@ -38,8 +38,9 @@ def test_random_faults_through_the_agent_keep_every_promise(work_directory):
     assert report["history"]["statistics"]["volume_read_backs"] >= 4
 
 
-def test_faults_of_whole_servers_keep_every_promise(work_directory):
-    report = run_campaign(work_directory / "campaign", "--servers", "--faults", 20, "--seed", 4)
+@pytest.mark.parametrize("arguments", [(), ("--agent",)])
+def test_faults_of_whole_servers_keep_every_promise(work_directory, arguments):
+    report = run_campaign(work_directory / "campaign", "--servers", *arguments, "--faults", 20, "--seed", 4)
     assert any(name.startswith("server_") for name in report["fault_counts"])
 
 

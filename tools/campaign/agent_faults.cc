@@ -28,6 +28,7 @@ Status FaultInjector::pause_worker() {
   const std::optional<Process> worker = agent_->find_worker();
   if (!worker) return Status{};
   testbed_.log_fault("worker_pause", "of the agent");
+  testbed_.record_path_fault();
   ECVOL_RETURN_IF_ERROR(worker->send_signal(SIGSTOP));
   sleep_randomly(2s);
   return worker->send_signal(SIGCONT);

@@ -42,6 +42,7 @@ Status FaultInjector::disturb_server() {
 Status FaultInjector::hand_over_set() {
   const Result<ActiveController> controller = testbed_.find_active_controller();
   if (!controller.ok()) return Status{};
+  testbed_.record_path_fault();
   const Status status = controller->client.send_request("controller/hand-over").status();
   testbed_.log_fault(status.ok() ? "hand_over" : "failed_hand_over",
                      fmt::format("{}: {}", controller->node.name, status.ToString()));

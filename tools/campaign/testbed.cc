@@ -27,6 +27,13 @@ Testbed::Testbed(LocalCluster cluster, Superblock superblock, history::HistoryWr
     members_.push_back({.disk_indexes = {index}});
   }
   writer_.append_event(history::ConditionEvent{Condition::kExcessLoss, false});
+  writer_.append_event(history::ConditionEvent{Condition::kPathFault, false});
+}
+
+void Testbed::record_path_fault() {
+  if (has_controller_fault_) return;
+  for (const bool is_present : {true, false})
+    writer_.append_event(history::ConditionEvent{Condition::kPathFault, is_present});
 }
 
 void Testbed::log_message(const std::string& text) const {
@@ -271,6 +278,9 @@ void Testbed::record_conditions(bool is_before_change) {
   record_excuse(Condition::kExcessLoss, has_excess_loss_, has_excess_loss());
   if (has_excess_loss_) excess_loss_source_.request_stop();
   record_excuse(Condition::kControllerDown, is_controller_down_, !has_working_controller());
+  const auto has_fault = [&](const ClusterNode& node) { return get_node_fault(node) != NodeFault::kNone; };
+  record_excuse(Condition::kPathFault, has_controller_fault_,
+                std::ranges::any_of(cluster_.get_controllers(), has_fault));
 
   for (Member& member : members_) {
     if (!is_unreachable(member)) {

@@ -46,6 +46,8 @@ class Testbed {
   // Writes `text` to the history and to standard error.
   void log_message(const std::string& text) const;
   void log_fault(const std::string& name, const std::string& details);
+  // For a fault between a client and the active controller that is no node's, and ends within a few seconds.
+  void record_path_fault();
 
   NodeFault get_node_fault(const ClusterNode& node) const;
   std::vector<ClusterNode> list_nodes() const { return cluster_.list_nodes(); }
@@ -113,6 +115,7 @@ class Testbed {
   mutable std::mutex excess_loss_mutex_;
   std::stop_source excess_loss_source_;  // Replaced only under `excess_loss_mutex_`.
   bool is_controller_down_ = false;
+  bool has_controller_fault_ = false;
   std::optional<history::Timestamp> excess_unreachable_time_;
   // When a controller resumed that had been paused before it could detect the unreachable members.
   history::Timestamp detection_restart_time_{};

@@ -35,6 +35,7 @@ Duration AvailabilityChecker::sum_overlaps(const Periods& periods, Period period
 
 void AvailabilityChecker::add_condition(Timestamp time, const ConditionEvent& event) {
   has_conditions_ = true;
+  has_path_conditions_ |= event.condition == Condition::kPathFault;
   update_periods(conditions_[static_cast<size_t>(event.condition)], time - event.age, event.is_present);
 }
 
@@ -69,7 +70,9 @@ void AvailabilityChecker::add_reply(Timestamp submit_time, Timestamp time, const
   const Duration pause_duration = limits_.has_agent ? 0s : sum_overlaps(pauses_[request.address_index], period);
   const Duration reply_time = time - submit_time - pause_duration;
   max_reply_time_ = std::max(max_reply_time_, reply_time);
-  if (limits_.has_agent) {
+  const bool may_be_held =
+      !has_path_conditions_ || overlaps_any(get_periods(Condition::kPathFault), period, limits_.resume_timeout);
+  if (limits_.has_agent && may_be_held) {
     if (reply_time > limits_.resume_timeout) held_requests_.push_back({period, describe_request(request)});
   } else if (reply_time > limits_.reply_timeout) {
     report_period(ViolationKind::kLateReply, {period, describe_request(request)});

@@ -17,8 +17,8 @@ struct AvailabilityLimits {
   Duration refusal_delay = 2s;  // Writes are refused this long after more than p members became unreachable.
   // For a history without condition events: the faults never exceeded p members, so the status excuses no error.
   bool is_within_parity = false;
-  // An agent holds requests during an outage and a failover. So a reply is due `resume_timeout` after the set has a
-  // controller and enough members again, in place of `reply_timeout`.
+  // An agent holds requests during a failover. So near a kPathFault, and in a history that does not record those, a
+  // reply is due `resume_timeout` after the set has a controller and enough members again, in place of `reply_timeout`.
   bool has_agent = false;
 };
 
@@ -59,8 +59,9 @@ class AvailabilityChecker {
   AvailabilityLimits limits_;
   HistoryReport& report_;
   bool has_conditions_ = false;
+  bool has_path_conditions_ = false;
   bool has_status_ = false;
-  std::array<Periods, 3> conditions_;
+  std::array<Periods, 4> conditions_;
   std::map<uint32_t, Periods> pauses_;  // By address index.
   Periods reported_excess_loss_;
   std::map<uint32_t, Timestamp> last_write_times_;  // Of the volumes under load.

@@ -14,7 +14,8 @@ namespace {
 
 constexpr std::array<std::string_view, 4> kRequestNames = {"read", "write", "zero", "trim"};
 constexpr std::array<std::string_view, 4> kOutcomeNames = {"ok", "error", "disconnected", "abandoned"};
-constexpr std::array<std::string_view, 3> kConditionNames = {"excess_loss", "excess_unreachable", "controller_down"};
+constexpr std::array<std::string_view, 4> kConditionNames = {"excess_loss", "excess_unreachable", "controller_down",
+                                                             "path_fault"};
 
 template <typename Enum>
 std::optional<Enum> find_enum(std::span<const std::string_view> names, std::string_view name) {

@@ -49,6 +49,7 @@ enum class Condition : uint8_t {
   kExcessLoss,         // More than p members are unreachable, rebuilding or catching up.
   kExcessUnreachable,  // More than p members are unreachable.
   kControllerDown,     // No controller can serve: each is dead or paused.
+  kPathFault,          // A controller or an agent's worker has a fault, or a hand-over runs.
 };
 
 // Declares a volume whose first `size` bytes are zero.

@@ -142,7 +142,7 @@ class HistoryChecker {
   }
 
   Status add_event(const ConditionEvent& event) {
-    if (event.is_present) last_fault_time_ = time_;
+    if (event.is_present && event.condition != Condition::kPathFault) last_fault_time_ = time_;
     availability_.add_condition(time_, event);
     return Status{};
   }

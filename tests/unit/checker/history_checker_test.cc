@@ -293,6 +293,17 @@ TEST_F(HistoryCheckerTest, AgentMayHoldARequestUntilTheServiceMustResume) {
   EXPECT_THAT(get_violations({.limits = {.has_agent = true}}), ElementsAre(ViolationKind::kLateReply));
 }
 
+TEST_F(HistoryCheckerTest, AgentHoldsNoRequestInAnOutageWithoutAFailover) {
+  add_event(ConditionEvent{Condition::kExcessLoss, true});
+  for (const bool has_path_fault : {false, true}) {
+    add_event(ConditionEvent{Condition::kPathFault, has_path_fault});
+    const int64_t write = send_write(0, 8);
+    advance_time(6s);
+    add_reply(write, Outcome::kError);
+  }
+  EXPECT_THAT(get_violations({.limits = {.has_agent = true}}), ElementsAre(ViolationKind::kLateReply));
+}
+
 TEST_F(HistoryCheckerTest, CatchesRequestWithoutReply) {
   add_event(ConditionEvent{Condition::kExcessLoss, true});
   send_write(0, 8);
