@@ -173,6 +173,14 @@ Result<Json> AdminClient::exchange_json(const std::string& operation, const Json
   return document;
 }
 
+std::optional<std::string> AdminClient::get_remote_host() const {
+  constexpr std::string_view kScheme = "https://";
+  if (!endpoint_.starts_with(kScheme)) return std::nullopt;
+  const Result<HostPort> address =
+      parse_host_port(endpoint_.substr(kScheme.size(), endpoint_.find('/', kScheme.size()) - kScheme.size()));
+  return address.ok() ? std::optional(address->host) : std::nullopt;
+}
+
 Result<Json> AdminClient::get_status_json() const {
   return exchange_json("status", nullptr);
 }

@@ -28,6 +28,8 @@ class AdminClient {
   const std::string& get_endpoint() const { return endpoint_; }
   // The copy's calls end at `deadline`, if that precedes their timeout.
   AdminClient copy_with_deadline(TimePoint deadline) const;
+  // The host of an https:// endpoint.
+  std::optional<std::string> get_remote_host() const;
 
   // GET /v1/status.
   Result<Json> get_status_json() const;

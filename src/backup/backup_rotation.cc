@@ -291,6 +291,8 @@ class BackupRotation {
     send.target_volume = get_target_name(run);
     send.target_snapshot_name = progress.new_name.empty() ? step.snapshot.name : progress.new_name;
     send.creator = step.owner.creator;
+    send.is_backup = true;
+    send.missing_bytes = &progress.missing_bytes;
     const Result<SendReport> report = send_snapshot(source_.get_endpoint(), target_.get_endpoint(), send);
     if (report.ok()) {
       progress.sent_id = step.snapshot.id;

@@ -1,16 +1,10 @@
 #include "backup/export_client.h"
 
 #include <algorithm>
-#include <cstring>
-
-#include "base/buffer.h"
-#include "base/task_group.h"
 
 namespace ecvol {
 namespace {
 
-constexpr uint64_t kMaxTransferSize = 256 * kKiB;
-constexpr size_t kQueueDepth = 128;
 // An agent waits up to 20 s for a controller.
 constexpr Duration kConnectTimeout = 30s;
 // Exceeds a failover, during which an agent holds the requests.
@@ -20,40 +14,11 @@ Status make_deadline_error() {
   return absl::DeadlineExceededError("the timeout has expired; repeat the command to continue the send");
 }
 
-using RangeAction = std::function<Task<Status>(ByteRange)>;
-
-// The runs of the blocks of `window` that are `selected`, each of at most `max_length` bytes.
-std::vector<ByteRange> list_ranges(ByteRange window, uint64_t max_length, const BlockMask& selected) {
-  std::vector<ByteRange> ranges;
-  for (size_t index = 0; index < window.length / kBlockSize; ++index) {
-    if (!selected[index]) continue;
-    const uint64_t offset = window.offset + index * kBlockSize;
-    if (ranges.empty() || ranges.back().offset + ranges.back().length != offset || ranges.back().length == max_length)
-      ranges.push_back({.offset = offset});
-    ranges.back().length += kBlockSize;
-  }
-  return ranges;
-}
-
-// An error ends the other workers too.
-Task<Status> run_worker(std::span<const ByteRange>& ranges, const RangeAction& action) {
-  while (!ranges.empty()) {
-    const ByteRange range = std::exchange(ranges, ranges.subspan(1)).front();
-    const Status status = co_await action(range);
-    if (status.ok()) continue;
-    ranges = {};
-    co_return status;
-  }
-  co_return Status();
-}
-
-Status process_ranges(EventLoop& loop, std::span<const ByteRange> ranges, const RangeAction& action) {
-  std::vector<Task<Status>> workers;
-  while (workers.size() < std::min(kQueueDepth, ranges.size())) workers.push_back(run_worker(ranges, action));
-  return start_with_future(loop, run_all_checked(std::move(workers))).get();
-}
-
 }  // namespace
+
+BlockMask select_all_blocks(ByteRange window) {
+  return ~BlockMask() >> (kMaxWindowSize - window.length) / kBlockSize;
+}
 
 // Closes its client when a timeout expires, which ends the requests. Belongs to the loop.
 class ExportClient::Connection {
@@ -116,12 +81,18 @@ Task<Status> ExportClient::run_request(NbdCommand command, ByteRange range, cons
   co_return describe_error(co_await connection_->await_reply(std::move(request)), range);
 }
 
-Result<BlockMask> ExportClient::read_mask(ByteRange window) const {
+Result<BlockMask> ExportClient::read_mask(ByteRange window, const AvailabilityCheck& check_availability) const {
+  const uint64_t size = connection_->get_client().get_export().size;
+  window.length = std::min<uint64_t>(window.length, size - std::min(size, window.offset));
   BlockMask mask;
   for (uint32_t position = 0; position < window.length;) {
     const ByteRange range{window.offset + position, window.length - position};
     const auto descriptors =
         start_with_future(*loop_, connection_->await_reply(query_block_status(connection_->get_client(), range))).get();
+    if (absl::IsDataLoss(descriptors.status())) {
+      ECVOL_RETURN_IF_ERROR(check_availability());
+      return select_all_blocks(window);
+    }
     ECVOL_RETURN_IF_ERROR(describe_error(descriptors.status(), range));
     for (const nbd::BlockDescriptor& descriptor : *descriptors) {
       const uint32_t end = position + std::min<uint32_t>(descriptor.length, window.length - position);
@@ -132,56 +103,6 @@ Result<BlockMask> ExportClient::read_mask(ByteRange window) const {
     }
   }
   return mask;
-}
-
-Task<Status> ExportClient::copy_range(const ExportClient& source, ByteRange range, uint64_t& written_size) const {
-  std::vector<uint8_t> content(range.length);
-  ECVOL_CO_RETURN_IF_ERROR(co_await source.run_request(NbdCommand::kRead, range, content.data()));
-  if (is_all_zero(content)) co_return co_await run_request(NbdCommand::kWriteZeroes, range);
-  written_size += range.length;
-  co_return co_await run_request(NbdCommand::kWrite, range, content.data());
-}
-
-Result<uint64_t> ExportClient::copy_blocks(const ExportClient& source, ByteRange window,
-                                           const BlockMask& selected) const {
-  if (selected.none()) return 0;
-  const Result<BlockMask> allocated = source.read_mask(window);
-  ECVOL_RETURN_IF_ERROR(allocated.status());
-  // One at a time, because a volume runs its long trims one after another.
-  for (const ByteRange hole : list_ranges(window, window.length, selected & ~*allocated))
-    ECVOL_RETURN_IF_ERROR(start_with_future(*loop_, run_request(NbdCommand::kWriteZeroes, hole)).get());
-  uint64_t written_size = 0;
-  const std::vector<ByteRange> ranges = list_ranges(window, kMaxTransferSize, selected & *allocated);
-  ECVOL_RETURN_IF_ERROR(
-      process_ranges(*loop_, ranges, [&](ByteRange range) { return copy_range(source, range, written_size); }));
-  return written_size;
-}
-
-Task<Status> ExportClient::compare_range(const ExportClient& other, ByteRange range,
-                                         std::optional<uint64_t>& offset) const {
-  std::vector<uint8_t> content(range.length);
-  std::vector<uint8_t> other_content(range.length);
-  ECVOL_CO_RETURN_IF_ERROR(co_await run_request(NbdCommand::kRead, range, content.data()));
-  ECVOL_CO_RETURN_IF_ERROR(co_await other.run_request(NbdCommand::kRead, range, other_content.data()));
-  if (content == other_content) co_return Status();
-  const size_t index = std::ranges::mismatch(content, other_content).in1 - content.begin();
-  offset = std::min(offset.value_or(UINT64_MAX), range.offset + index / kBlockSize * kBlockSize);
-  co_return Status();
-}
-
-Result<std::optional<uint64_t>> ExportClient::find_difference(const ExportClient& other, ByteRange window,
-                                                              const BlockMask& selected) const {
-  if (selected.none()) return std::nullopt;
-  const Result<BlockMask> allocated = read_mask(window);
-  ECVOL_RETURN_IF_ERROR(allocated.status());
-  const Result<BlockMask> other_allocated = other.read_mask(window);
-  ECVOL_RETURN_IF_ERROR(other_allocated.status());
-  const std::vector<ByteRange> ranges =
-      list_ranges(window, kMaxTransferSize, selected & (*allocated | *other_allocated));
-  std::optional<uint64_t> offset;
-  ECVOL_RETURN_IF_ERROR(
-      process_ranges(*loop_, ranges, [&](ByteRange range) { return compare_range(other, range, offset); }));
-  return offset;
 }
 
 }  // namespace ecvol

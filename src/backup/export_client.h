@@ -1,9 +1,8 @@
-// Blocking access to NBD exports for a send: their block status, and copies and comparisons of selected blocks.
+// Blocking access to NBD exports for a send: their block status, and requests with a deadline.
 #pragma once
 
 #include <bitset>
-#include <optional>
-#include <vector>
+#include <functional>
 
 #include "io/event_loop.h"
 #include "nbd/client.h"
@@ -13,6 +12,11 @@ namespace ecvol {
 inline constexpr uint64_t kMaxWindowSize = 256 * kMiB;
 // One flag for each 4 KiB block of a window. Those after its end are clear.
 using BlockMask = std::bitset<kMaxWindowSize / kBlockSize>;
+
+BlockMask select_all_blocks(ByteRange window);
+
+// An NBD server also replies EIO in an outage and for a deleted snapshot. This returns such a cause, if there is one.
+using AvailabilityCheck = std::function<Status()>;
 
 // Its methods block, and must not be called on `loop`.
 class ExportClient {
@@ -26,13 +30,9 @@ class ExportClient {
   // Runs on the loop.
   Task<Status> run_request(NbdCommand command, ByteRange range, const void* buffer = nullptr) const;
 
-  // The allocated or dirty blocks of `window`, which is aligned to blocks.
-  Result<BlockMask> read_mask(ByteRange window) const;
-  // Makes the `selected` blocks equal to those of `source`. Returns the size of the data written, without zeros.
-  Result<uint64_t> copy_blocks(const ExportClient& source, ByteRange window, const BlockMask& selected) const;
-  // The offset of a `selected` block that differs from that of `other`, if there is one.
-  Result<std::optional<uint64_t>> find_difference(const ExportClient& other, ByteRange window,
-                                                  const BlockMask& selected) const;
+  // The allocated or dirty blocks of `window`, which is aligned to blocks and may exceed the export. All count as such
+  // if a bad block of an undo log hides the answer.
+  Result<BlockMask> read_mask(ByteRange window, const AvailabilityCheck& check_availability) const;
 
  private:
   class Connection;
@@ -40,8 +40,6 @@ class ExportClient {
   ExportClient(EventLoop& loop, std::string name, bool is_bitmap, std::shared_ptr<Connection> connection)
       : loop_(&loop), name_(std::move(name)), is_bitmap_(is_bitmap), connection_(std::move(connection)) {}
 
-  Task<Status> copy_range(const ExportClient& source, ByteRange range, uint64_t& written_size) const;
-  Task<Status> compare_range(const ExportClient& other, ByteRange range, std::optional<uint64_t>& offset) const;
   Status describe_error(const Status& status, ByteRange range) const;
 
   EventLoop* loop_;

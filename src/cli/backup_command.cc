@@ -56,14 +56,6 @@ void add_transfer_options(CLI::App& command, TransferOptions& options) {
                    "Assert that no set of the fleet that is down has the name of a new target");
 }
 
-// A set with an https:// address has a certificate authority, so its NBD listener refuses a client without TLS by
-// default. Its `listen_address` may also be a wildcard, which names no machine.
-Status check_nbd_address(const std::string& socket, const std::optional<HostPort>& address, const char* option) {
-  if (address || !socket.starts_with("https://")) return {};
-  return make_error(ErrorCode::kInvalidArgument, "the set at {} needs {}, the socket of an agent that reaches it",
-                    socket, option);
-}
-
 // The controllers of the fleet's set `set_name`, or else the one at `socket`, and then the `standbys`.
 Result<std::vector<AdminClient>> list_controllers(const CommandContext& context, const std::string& set_name,
                                                   const std::string& socket, const std::vector<std::string>& standbys) {
@@ -97,9 +89,6 @@ Status run_transfer(CommandContext& context, TransferOptions& options,
                  : list_controllers(context, options.target_set, options.target_socket, options.target_standbys);
   ECVOL_RETURN_IF_ERROR(target_controllers.status());
   if (is_one_set && !options.target_address) options.target_address = options.source_address;
-  ECVOL_RETURN_IF_ERROR(check_nbd_address(context.socket_path, options.source_address, "--address"));
-  ECVOL_RETURN_IF_ERROR(
-      check_nbd_address(target_controllers->front().get_endpoint(), options.target_address, "--to-address"));
   SetConnection source(*source_controllers, options.source_address, send.deadline);
   SetConnection target(*target_controllers, options.target_address, send.deadline);
   // While the source's set is down, an agent would open a copy with the same name instead.
@@ -115,6 +104,10 @@ Status run_transfer(CommandContext& context, TransferOptions& options,
 
 std::string format_send_report(const std::string& name, const SendReport& report) {
   if (report.was_present) return fmt::format("The target already has {}.", name);
+  if (report.lost_bytes != 0) {
+    return fmt::format("Sent {} with zeros for its {} of bad blocks at {}. The target has got no snapshot.", name,
+                       format_size(report.lost_bytes), report.lost_ranges);
+  }
   return fmt::format("Sent {} {}{}: copied {} and verified {}.", name,
                      report.base_name.empty() ? "in full" : "as the changes since " + report.base_name,
                      report.is_resumed ? ", after an interruption" : "", format_size(report.copied_bytes),
@@ -177,6 +170,8 @@ void add_backup_commands(CLI::App& group, CommandContext& context) {
       ->type_name("NAME");
   add_transfer_options(send, *options);
   send.add_flag("--force", options->backup.send.force, "Overwrite a target that has other data; its snapshots stay");
+  send.add_flag("--accept-data-loss", options->backup.send.accepts_data_loss,
+                "Write zeros for the snapshot's bad blocks");
 
   CLI::App& backup = add_admin_command(group, context,
                                        {"backup", "Take a snapshot, send it, and delete the oldest backups",

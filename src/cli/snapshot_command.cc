@@ -119,6 +119,15 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
       "--accept-data-loss", [=] { (*arguments)["accept_data_loss"] = true; },
       "Write zeros for the snapshot's unreadable blocks");
   add_backup_commands(group, context);
+
+  CLI::App& abandonment = add_request_command(
+      group, context,
+      {"abandon-send", "Open the target of an unfinished send as it is", "ecvol snapshot abandon-send restored"},
+      "snapshot/abandon-send", arguments, [=](const Json&) {
+        return fmt::format("Ended the send to {}, whose content may be a partial copy.",
+                           arguments->value("volume", ""));
+      });
+  add_request_option<std::string>(abandonment, "VOLUME", arguments, "volume", "The volume's name")->required();
 }
 
 }  // namespace ecvol

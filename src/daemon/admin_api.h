@@ -19,6 +19,7 @@ namespace ecvol {
 VolumeAttributes read_volume_settings(RequestArguments& arguments);
 Status check_settings(const VolumeAttributes& settings);
 Json describe_attachment(const Attachment& attachment);
+std::string format_snapshot_id(const SnapshotInfo& snapshot);
 Json describe_snapshots(const VolumeInfo& volume);
 
 // The argument that makes a request repeatable. The attribute of this name has hash_request() of a volume's creation.

@@ -1,5 +1,4 @@
 // The admin operations on snapshots.
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
@@ -10,8 +9,6 @@
 
 namespace ecvol {
 namespace {
-
-constexpr size_t kMaxSendProgressSize = 256;
 
 struct SnapshotSelector {
   std::string name;
@@ -60,16 +57,11 @@ Task<Result<std::vector<VolumeInfo>>> list_selected_volumes(Controller& controll
   co_return volumes;
 }
 
-// It identifies the content in all sets, and so depends on neither the names nor the set's UUID.
-uint64_t compute_snapshot_id(const SnapshotInfo& snapshot) {
-  return mix_bits(snapshot.nonce ^ mix_bits(snapshot.created_unix_seconds));
-}
-
 Json describe_snapshot(const VolumeInfo& volume, const SnapshotInfo& snapshot) {
   const char* state = snapshot.is_bookmark ? "bookmark" : "ready";
   if (snapshot.is_expired) state = "expired";
   return {{"volume", volume.name},
-          {"id", format_snapshot_nonce(compute_snapshot_id(snapshot))},
+          {"id", format_snapshot_id(snapshot)},
           {"origin", snapshot.origin == 0 ? Json() : Json(format_snapshot_nonce(snapshot.origin))},
           {"creator", snapshot.creator},
           {"name", snapshot.name},
@@ -86,7 +78,8 @@ Task<Result<Json>> create_snapshots(Controller& controller, SnapshotSelector sel
     const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
     ECVOL_CO_RETURN_IF_ERROR(volumes.status());
     for (const VolumeInfo& volume : *volumes) {
-      if (!volume.attributes.contains(kTemplateAttribute)) selector.volumes.push_back(volume.identity);
+      if (!volume.attributes.contains(kTemplateAttribute) && !is_partial_copy(volume.attributes, volume.attachments))
+        selector.volumes.push_back(volume.identity);
     }
     if (selector.volumes.empty()) co_return absl::NotFoundError("the set has no volume that is not a template");
   }
@@ -117,33 +110,6 @@ Task<Result<Json>> roll_back_volumes(Controller& controller, SnapshotSelector se
   co_return Json{{"volume_count", volumes->size()}, {"remaining_bytes", *remaining_size}};
 }
 
-// An empty `progress` removes the record.
-Task<Status> store_send_progress(Controller& controller, std::string volume_name, std::string progress) {
-  if (progress.size() > kMaxSendProgressSize)
-    co_return make_error(ErrorCode::kInvalidArgument, "argument 'progress' exceeds {} bytes", kMaxSendProgressSize);
-  co_return co_await controller.update_volume_attributes(std::move(volume_name), [progress](VolumeInfo& volume) {
-    volume.attributes.erase(kSendProgressAttribute);
-    if (!progress.empty()) volume.attributes.emplace(kSendProgressAttribute, progress);
-    return Status();
-  });
-}
-
-Task<Status> finish_send(Controller& controller, std::string volume_name, std::string id, std::string name,
-                         std::string origin_text, uint32_t creator) {
-  uint64_t origin = 0;
-  if (!absl::SimpleHexAtoi(origin_text, &origin))
-    co_return make_error(ErrorCode::kInvalidArgument, "argument 'origin' is not a snapshot's id: {:.64}", origin_text);
-  const Result<VolumeInfo> volume = co_await controller.get_volume_info(std::move(volume_name));
-  ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  const auto snapshot = std::ranges::find_if(volume->snapshots, [&](const SnapshotInfo& other) {
-    return format_snapshot_nonce(compute_snapshot_id(other)) == id;
-  });
-  if (snapshot == volume->snapshots.end())
-    co_return make_error(ErrorCode::kNotFound, "volume {} has no snapshot with the id {:.64}", volume->name, id);
-  co_return co_await controller.name_received_snapshot(volume->identity, snapshot->nonce, std::move(name), origin,
-                                                       creator);
-}
-
 Task<Result<Json>> list_snapshots(Controller& controller, std::optional<std::string> volume_name) {
   if (volume_name) {
     const Result<VolumeInfo> volume = co_await controller.get_volume_info(*volume_name);
@@ -159,6 +125,11 @@ Task<Result<Json>> list_snapshots(Controller& controller, std::optional<std::str
 }
 
 }  // namespace
+
+// It identifies the content in all sets, and so depends on neither the names nor the set's UUID.
+std::string format_snapshot_id(const SnapshotInfo& snapshot) {
+  return format_snapshot_nonce(mix_bits(snapshot.nonce ^ mix_bits(snapshot.created_unix_seconds)));
+}
 
 Json describe_snapshots(const VolumeInfo& volume) {
   Json snapshots = Json::array();
@@ -204,19 +175,7 @@ void AdminApi::add_snapshot_operations() {
     if (progress.ok() && !options.is_continuation) record_request(arguments);
     return progress;
   };
-  operations_["snapshot/record-send"] = [this](RequestArguments& arguments) -> Result<Json> {
-    ECVOL_RETURN_IF_ERROR(
-        run_task(arguments, store_send_progress(controller_, arguments.read_value<std::string>("volume"),
-                                                arguments.read_value<std::string>("progress"))));
-    return Json{{"is_successful", true}};
-  };
-  operations_["snapshot/finish-send"] = [this](RequestArguments& arguments) {
-    return run_change(
-        arguments,
-        finish_send(controller_, arguments.read_value<std::string>("volume"), arguments.read_value<std::string>("id"),
-                    arguments.read_value<std::string>("name"), arguments.read_value<std::string>("origin"),
-                    arguments.read_value<uint32_t>("creator", kOperatorCreator)));
-  };
+  add_send_operations();
 }
 
 }  // namespace ecvol

@@ -57,6 +57,7 @@ Task<Result<AttachmentEntries>> attach_process(ExportProvider& provider, NbdClie
                                                nbd::AttachmentRequest request) {
   const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
+  ECVOL_CO_RETURN_IF_ERROR(check_volume_whole(volume->info));
   const bool is_read_only = request.is_read_only || volume->properties.is_read_only;
   AttachEvent event{.attachment = {.id = is_read_only ? request.id.substr(0, kReaderIdLength) : request.id,
                                    .process = get_process(request),
@@ -296,7 +297,9 @@ Task<Result<VolumeAttachment>> attach_manually(ExportProvider& provider, std::st
     ECVOL_CO_RETURN_IF_ERROR(address.status());
     event.attachment.addresses.push_back(*std::move(address));
   }
-  const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(std::move(volume_name));
+  const Result<VolumeInfo> info = co_await provider.get_controller().get_volume_info(std::move(volume_name));
+  ECVOL_CO_RETURN_IF_ERROR(info.ok() ? check_volume_whole(*info) : info.status());
+  const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(info->identity);
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
   const Result<AccessEffects> effects = co_await (*volume)->get_access().change_attachments(std::move(event));
   ECVOL_CO_RETURN_IF_ERROR(effects.status());

@@ -21,6 +21,16 @@ Status make_missing_snapshot_error(const ExportName& export_name) {
   return make_error(ErrorCode::kNotFound, "snapshot '{:.400}' does not exist", format_export_name(export_name));
 }
 
+// The newest backup of a backup's volume that a send has closed, or else an empty name.
+std::string find_substitute_snapshot(const VolumeInfo& volume) {
+  std::string name;
+  if (!is_backup_volume(volume) || !is_closed_by_send(volume.attributes, volume.attachments)) return name;
+  for (const SnapshotInfo& snapshot : volume.snapshots) {
+    if (snapshot.origin != 0 && !snapshot.is_bookmark && !snapshot.is_expired) name = snapshot.name;
+  }
+  return name;
+}
+
 }  // namespace
 
 ExportProvider::ExportProvider(ExportServices services, AccessPolicy policy)
@@ -79,32 +89,26 @@ Task<Result<ExportProvider::ClientVolume>> ExportProvider::find_client_volume(Nb
   co_return ClientVolume{store_info(*info), *info, *properties};
 }
 
-// Only a client of the volume learns which snapshots exist.
-Task<Result<std::shared_ptr<Volume>>> ExportProvider::open_snapshot(NbdClientInfo client, ExportName& export_name) {
-  const Result<ClientVolume> volume = co_await find_client_volume(std::move(client), export_name);
-  ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  const VolumeInfo& info = volume->info;
-  const auto snapshot = std::ranges::find(info.snapshots, export_name.snapshot_name, &SnapshotInfo::name);
-  if (snapshot == info.snapshots.end() || export_name.snapshot_nonce.value_or(snapshot->nonce) != snapshot->nonce)
-    co_return make_missing_snapshot_error(export_name);
-  export_name = {info.name, info.identity, "", snapshot->name, snapshot->nonce};
-  co_return co_await services_.controller.open_snapshot(info.identity, snapshot->name, snapshot->nonce);
-}
-
 Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenRequest request) {
-  const Result<ExportName> export_name = parse_export_name(request.name);
+  Result<ExportName> export_name = parse_export_name(request.name);
   ECVOL_CO_RETURN_IF_ERROR(export_name.status());
-  const bool is_snapshot = !export_name->snapshot_name.empty();
-  ExportName full_name = *export_name;
+  // The errors of the open describe the volume's state, so the client is authorized first.
+  const Result<ClientVolume> client_volume = co_await find_client_volume(request.client, *export_name);
+  ECVOL_CO_RETURN_IF_ERROR(client_volume.status());
+  const VolumeInfo& info = client_volume->info;
+  if (export_name->snapshot_name.empty() && export_name->attachment_id == nbd::kReadOnlyAttachmentId)
+    export_name->snapshot_name = find_substitute_snapshot(info);
+  const bool is_snapshot = !export_name->snapshot_name.empty() && export_name->snapshot_name != kSendExportName;
+  ExportName full_name{info.name, info.identity, "", export_name->snapshot_name, export_name->snapshot_nonce};
   Result<std::shared_ptr<Volume>> volume;
   if (is_snapshot) {
-    volume = co_await open_snapshot(request.client, full_name);
+    const auto snapshot = std::ranges::find(info.snapshots, full_name.snapshot_name, &SnapshotInfo::name);
+    if (snapshot == info.snapshots.end() || full_name.snapshot_nonce.value_or(snapshot->nonce) != snapshot->nonce)
+      co_return make_missing_snapshot_error(*export_name);
+    full_name.snapshot_nonce = snapshot->nonce;
+    volume = co_await services_.controller.open_snapshot(info.identity, snapshot->name, snapshot->nonce);
     ECVOL_CO_RETURN_IF_ERROR(volume.status());
   } else {
-    // The errors of the open describe the volume's state, so the client is authorized first.
-    const Result<ClientVolume> client_volume = co_await find_client_volume(request.client, *export_name);
-    ECVOL_CO_RETURN_IF_ERROR(client_volume.status());
-    full_name.identity = client_volume->info.identity;
     volume = co_await services_.controller.open_volume(full_name.identity);
     if (!volume.ok()) co_return hide_error(volume.status(), request.client, *export_name);
   }
@@ -118,8 +122,9 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   ExportedVolume::RequestPath request_path = (*exported_volume)->get_request_path(executor, pools);
   // No write changes a snapshot, so its reads wait for none.
   if (is_snapshot) request_path.order = nullptr;
-  auto volume_export = std::make_shared<VolumeExport>(*volume, *exported_volume, *grant, std::move(request_path),
-                                                      is_snapshot ? format_export_name(full_name) : "");
+  auto volume_export =
+      std::make_shared<VolumeExport>(*volume, *exported_volume, *grant, std::move(request_path),
+                                     full_name.snapshot_name.empty() ? "" : format_export_name(full_name));
   if (!request.is_query)
     ECVOL_CO_RETURN_IF_ERROR(co_await (*exported_volume)->open_grant(*grant, *export_name, *std::move(volume)));
   co_return volume_export;
@@ -149,6 +154,7 @@ Task<Result<std::vector<std::string>>> ExportProvider::list_bitmaps(NbdOpenReque
     if (snapshot.name == export_name->snapshot_name) co_return names;
     if (!snapshot.is_expired) names.push_back(snapshot.name);
   }
+  if (export_name->snapshot_name == kSendExportName) co_return names;
   co_return make_missing_snapshot_error(*export_name);
 }
 

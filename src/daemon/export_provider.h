@@ -22,7 +22,7 @@ class ExportProvider final : public NbdExportProvider {
 
   Task<Result<std::shared_ptr<NbdExport>>> open_export(NbdOpenRequest request) override;
   Task<Result<std::vector<std::string>>> list_exports(NbdClientInfo client) override;
-  // A snapshot has one for each earlier snapshot and bookmark of its volume.
+  // A snapshot has one for each earlier snapshot and bookmark of its volume, and the target of a send for all.
   Task<Result<std::vector<std::string>>> list_bitmaps(NbdOpenRequest request) override;
   Task<Result<std::vector<nbd::AttachmentEntry>>> run_attachment_request(NbdClientInfo client,
                                                                          nbd::AttachmentRequest request) override;
@@ -55,8 +55,6 @@ class ExportProvider final : public NbdExportProvider {
   Status hide_error(const Status& error, const NbdClientInfo& client, const ExportName& export_name) const;
   // These run on the control executor.
   Task<Result<std::shared_ptr<NbdExport>>> grant_access(NbdOpenRequest request);
-  // Completes `export_name` with the identity and the nonce.
-  Task<Result<std::shared_ptr<Volume>>> open_snapshot(NbdClientInfo client, ExportName& export_name);
   Task<Result<std::shared_ptr<ExportedVolume>>> read_volume(std::string name_or_identity);
   Task<Status> read_volumes();
   std::shared_ptr<ExportedVolume> store_info(VolumeInfo info);

@@ -101,7 +101,9 @@ void ExportedVolume::apply_policy() {
   access_->set_shared(!policy.is_single_writer);
   bool has_revoked_grant = false;
   for (const std::shared_ptr<AccessGrant>& grant : grants_) {
-    if (is_grant_valid(*grant, policy_->authorize_client(grant->client, info_.name, info_.attributes))) continue;
+    if (is_grant_valid(*grant, policy_->authorize_client(grant->client, info_.name, info_.attributes)) &&
+        check_send_claim(*grant).ok())
+      continue;
     grant->is_revoked = has_revoked_grant = true;
     if (grant->access) grant->access->close();
   }
@@ -128,15 +130,26 @@ Result<std::shared_ptr<AccessGrant>> ExportedVolume::add_grant(const NbdClientIn
   ECVOL_RETURN_IF_ERROR(properties.status());
   std::string client_name = format_client_name(client, export_name.attachment_id);
   if (is_plain_name(export_name, identity_)) ECVOL_RETURN_IF_ERROR(check_name_use(info_, client_name));
-  properties->is_read_only |= export_name.attachment_id == nbd::kReadOnlyAttachmentId;
-  if (!export_name.snapshot_name.empty()) properties->is_read_only = properties->supports_multiple_connections = true;
-  // An attachment has one connection.
-  if (!export_name.attachment_id.empty()) properties->supports_multiple_connections = properties->is_read_only;
-  auto grant = grants_.emplace_back(std::make_shared<AccessGrant>());
+  auto grant = std::make_shared<AccessGrant>();
+  grant->send_token = get_send_token(info_.attributes);
+  if (export_name.snapshot_name == kSendExportName) {
+    // An agent adds the id of a reader to each name with a slash.
+    grant->content = GrantedContent::kSendTarget;
+    grant->send_token = format_snapshot_nonce(export_name.snapshot_nonce.value_or(0));
+  } else if (!export_name.snapshot_name.empty()) {
+    grant->content = GrantedContent::kSnapshot;
+    properties->is_read_only = properties->supports_multiple_connections = true;
+  } else if (!export_name.attachment_id.empty()) {
+    properties->is_read_only |= export_name.attachment_id == nbd::kReadOnlyAttachmentId;
+    // An attachment has one connection.
+    properties->supports_multiple_connections = properties->is_read_only;
+  }
   grant->client = client;
   if (!export_name.snapshot_name.empty()) grant->snapshot_names.insert(export_name.snapshot_name);
   grant->client_name = std::move(client_name);
   grant->properties = *properties;
+  ECVOL_RETURN_IF_ERROR(check_send_claim(*grant));
+  grants_.push_back(grant);
   return grant;
 }
 

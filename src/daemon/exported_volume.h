@@ -9,6 +9,7 @@
 #include "attachment/volume_access.h"
 #include "base/task_group.h"
 #include "daemon/access_policy.h"
+#include "engine/volume/received_volume.h"
 #include "nbd/export_name.h"
 
 namespace ecvol {
@@ -17,11 +18,15 @@ struct ExportServices : AccessServices {
   TaskGroup& tasks;
 };
 
+enum class GrantedContent : uint8_t { kVolume, kSnapshot, kSendTarget };
+
 // The rights of one connection.
 struct AccessGrant {
   NbdClientInfo client;
   std::string client_name;  // "[IDENTITY@]HOST[+ID]": all that stays the same when a client connects again.
   NbdExportProperties properties;
+  GrantedContent content = GrantedContent::kVolume;
+  std::string send_token;                // The sender's own, or else the one that was stored at the handshake.
   std::atomic<bool> is_revoked = false;  // The access policy no longer gives these rights.
   // Changed under the volume's mutex. It exists from the end of the handshake until remove_grant().
   std::unique_ptr<AccessHandle> access;
@@ -85,6 +90,14 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // connection, is removed from the holders of the name.
   Task<Status> readmit_client(std::string client_name);
 
+  // exported_volume_sends.cc.
+  // The address of a client other than a sender that may write.
+  std::optional<std::string> find_writable_connection() const;
+  // Precedes the first write of each such client. It ends a send that has changed nothing yet, and makes a received
+  // volume an ordinary one, whose snapshots reserve space.
+  Task<Status> admit_first_write();
+  Task<Status> erase_send_state();
+
  private:
   using NameHolder = std::pair<std::string, std::string>;  // The volume's name and the client's.
   struct HolderUpdate {
@@ -96,7 +109,11 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   Task<Status> hold_name(std::shared_ptr<AccessGrant> grant, std::string name, std::shared_ptr<Volume> handle);
   static Task<> store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
                                   std::shared_ptr<Volume> handle, std::shared_ptr<HolderUpdate> update);
+  bool has_send_state() const;
+  // Runs on the control executor.
+  Task<Status> reload_info();
   // These require the mutex.
+  Status check_send_claim(const AccessGrant& grant) const;
   Status edit_name_holder(const AccessGrant& grant, VolumeInfo& info);
   void release_name(const std::shared_ptr<AccessGrant>& grant, std::optional<NbdCloseCause> cause,
                     std::shared_ptr<Volume> handle);
@@ -106,6 +123,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   const std::string identity_;
   const std::shared_ptr<VolumeStatistics> statistics_ = std::make_shared<VolumeStatistics>();
   const std::shared_ptr<VolumeAccess> access_ = std::make_shared<VolumeAccess>(services_, identity_);
+  std::atomic<bool> has_logged_send_refusal_ = false;
   mutable std::mutex mutex_;
   VolumeInfo info_;
   std::shared_ptr<const AccessPolicy> policy_;

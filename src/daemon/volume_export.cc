@@ -11,16 +11,20 @@ Status make_revocation_error() {
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {
   if (reads_snapshot() && request_path_.admission->limits_snapshots()) return false;
-  return (demand.is_write() ? grant_->access->has_write_access() : read_scheduler_.can_start_read()) &&
+  return (demand.is_write() ? may_write_ : read_scheduler_.can_start_read()) &&
          request_path_.admission->try_admit(demand);
 }
 
 Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
-  if (demand.is_write() && !grant_->access->has_write_access())
-    ECVOL_CO_RETURN_IF_ERROR(co_await grant_->access->acquire_write_access());
   if (reads_snapshot())
     co_await request_path_.admission->wait_for_snapshot_share(demand, [this] { return is_revoked(); });
+  if (demand.is_write() && !may_write_) {
+    if (!grant_->access->has_write_access()) ECVOL_CO_RETURN_IF_ERROR(co_await grant_->access->acquire_write_access());
+    if (grant_->content == GrantedContent::kVolume)
+      ECVOL_CO_RETURN_IF_ERROR(co_await exported_volume_->admit_first_write());
+    may_write_ = true;
+  }
   if (!demand.is_write()) co_await read_scheduler_.wait_for_turn();
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   co_await request_path_.admission->wait_for_admission(demand, this);

@@ -59,6 +59,7 @@ class VolumeExport final : public NbdExport {
   const std::string description_;  // A snapshot's export name with its identity and its nonce.
   ReadScheduler& read_scheduler_ = request_path_.admission->get_read_scheduler();
   std::optional<NbdCloseCause> close_cause_;
+  bool may_write_ = false;
   Duration queue_duration_{};  // Of the request that starts next.
 };
 

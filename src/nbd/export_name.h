@@ -8,6 +8,10 @@
 
 namespace ecvol {
 
+// In place of a snapshot's name, with the token of a send's claim as the nonce, it selects the volume for that send.
+// No name contains a colon.
+inline constexpr char kSendExportName[] = ":send";
+
 struct ExportName {
   std::string name;
   // If set, it selects the volume: the export name follows a rename, and never reaches a later volume of the same name.

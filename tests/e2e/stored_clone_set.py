@@ -54,11 +54,11 @@ def create_clones(cluster):
     cluster.run_verb("kill", "controller0")
 
 
-def create_archive(suffix, create_content):
+def create_archive(suffix, create_content, **geometry):
     with tempfile.TemporaryDirectory(prefix="ecvol-") as directory:
         cluster = Cluster(Path(directory, "cluster"))
         try:
-            cluster.start_nodes("--controller-argument=--set=engine.destage_delay=2s", **GEOMETRY)
+            cluster.start_nodes("--controller-argument=--set=engine.destage_delay=2s", **GEOMETRY | geometry)
             create_content(cluster)
             store_images(suffix, remove_addresses(read_images(cluster)[:MEMBER_COUNT]))
         finally:

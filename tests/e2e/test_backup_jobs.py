@@ -27,7 +27,6 @@ def list_volume_names(cluster):
     return sorted(volume["name"] for volume in run_json(cluster, "volume", "list"))
 
 
-@pytest.mark.xfail(strict=True, reason="the send does not yet mark a backup's volume")
 def test_mutual_backups_keep_the_received_ones(cluster, vault):
     sets = {"east": cluster, "west": vault}
     volumes = {name: create_filled_volume(sets[name], "db", MIB) for name in sets}
@@ -42,7 +41,6 @@ def test_mutual_backups_keep_the_received_ones(cluster, vault):
         check_export(uri, content)
 
 
-@pytest.mark.xfail(strict=True, reason="the send does not yet mark a backup's volume")
 def test_second_site_and_second_target_need_no_label(cluster, vault, start_cluster):
     site = start_cluster()
     uri, content = create_filled_volume(cluster, "db", MIB)

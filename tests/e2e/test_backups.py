@@ -10,6 +10,7 @@ import pytest
 from client_support import set_disk_latency
 from daemon_support import run_json
 from harness import BIN_DIRECTORY, MIB, REPOSITORY, run_program, wait_until
+from send_support import send_snapshot
 from snapshot_model import (check_export, create_filled_volume, list_states, open_export, restart_controller,
                             write_random)
 
@@ -26,10 +27,6 @@ def trim_range(uri, offset, length, content):
     content[offset:offset + length] = bytes(length)
     with open_export(uri) as handle:
         handle.trim(length, offset)
-
-
-def send_snapshot(cluster, vault, name, *arguments, **keywords):
-    return run_json(cluster, "snapshot", "send", name, "--to", vault.socket, *arguments, **keywords)
 
 
 def list_dirty_ranges(uri, earlier_name):
@@ -115,8 +112,7 @@ def test_send_overwrites_other_data_only_with_force(cluster, vault):
     assert list(list_states(vault)) == ["db/first", "db/second"]
 
 
-@pytest.mark.parametrize("has_foreign_write", [False, True])
-def test_interrupted_send_continues_and_notices_another_writer(cluster, vault, has_foreign_write):
+def test_interrupted_send_continues_and_excludes_other_writers(cluster, vault):
     uri, content = create_filled_volume(cluster, "db", WINDOW_SIZE + 40 * MIB, 3 * MIB)
     write_random(uri, WINDOW_SIZE, 40 * MIB, content)
     cluster.run_admin("snapshot", "create", "first", "db")
@@ -132,12 +128,10 @@ def test_interrupted_send_continues_and_notices_another_writer(cluster, vault, h
         restart_controller(vault)
     assert process.returncode == 1 and list_states(vault) == {}
     vault.run_admin("volume", "set", "db", "--max-bandwidth", 0)
-    if has_foreign_write:
+    with pytest.raises(nbd.Error):
         write_random(f"{vault.uri}/db", 100 * MIB, 4096, bytearray(content))
-        assert f"offset={100 * MIB}" in send_snapshot(cluster, vault, "db/first", expected_status=1)["error"]["message"]
-        assert list_states(vault) == {}
     report = send_snapshot(cluster, vault, "db/first")
-    assert (report["is_resumed"], report["copied_bytes"]) == (True, (43 if has_foreign_write else 40) * MIB)
+    assert report["is_resumed"] and 0 < report["copied_bytes"] <= 40 * MIB
     check_export(f"{vault.uri}/db/first", content)
     assert get_offset() is None
 

@@ -26,10 +26,11 @@ class SnapshotReservationTest : public testing::Test {
   VolumeModel& receive_backup(const std::string& name) {
     VolumeModel& snapshot = set_.create_snapshot(volume_, name);
     const uint64_t nonce = set_.get_info(volume_).snapshots.back().nonce;
+    const uint64_t size = set_.get_info(volume_).size_bytes;
     set_.require_ok(set_.call(
-        set_.get_controller().name_received_snapshot(volume_.name, nonce, name + ".new", nonce, kJobCreator)));
+        set_.get_controller().name_received_snapshot(volume_.name, nonce, {name + ".new", nonce, kJobCreator, size})));
     set_.require_ok(
-        set_.call(set_.get_controller().name_received_snapshot(volume_.name, nonce, name, nonce, kJobCreator)));
+        set_.call(set_.get_controller().name_received_snapshot(volume_.name, nonce, {name, nonce, kJobCreator, size})));
     return snapshot;
   }
   VolumeModel& leave_free_extents(uint64_t extent_count) {

@@ -22,12 +22,13 @@ constexpr uint64_t kMaxDrainedZeroSize = kGiB;
 class VolumeHandle final : public Volume {
  public:
   VolumeHandle(std::shared_ptr<void> owner, Scope& scope, std::string identity, std::shared_ptr<VolumeState> state,
-               std::shared_ptr<std::atomic<uint32_t>> open_count)
+               std::shared_ptr<std::atomic<uint32_t>> open_count, std::map<std::string, uint32_t> log_ids = {})
       : owner_(std::move(owner)),
         scope_(scope),
         identity_(std::move(identity)),
         state_(std::move(state)),
-        open_count_(std::move(open_count)) {
+        open_count_(std::move(open_count)),
+        log_ids_(std::move(log_ids)) {
     ++*open_count_;
   }
   ~VolumeHandle() override { --*open_count_; }
@@ -52,6 +53,14 @@ class VolumeHandle final : public Volume {
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) override {
     return run_handle_request(scope_, *state_, state_->get_allocation(offset, length));
   }
+  Task<Result<std::vector<ChangeRun>>> get_changes(std::string earlier_name, uint64_t offset,
+                                                   uint64_t length) override {
+    const auto log_id = log_ids_.find(earlier_name);
+    return run_handle_request(
+        scope_, *state_,
+        state_->get_snapshot_changes({kPresentLogId, get_size()}, log_id != log_ids_.end() ? log_id->second : 0, offset,
+                                     length));
+  }
 
  private:
   const std::shared_ptr<void> owner_;
@@ -60,6 +69,7 @@ class VolumeHandle final : public Volume {
   const std::shared_ptr<VolumeState> state_;
   const std::shared_ptr<std::atomic<uint32_t>> open_count_;
   std::atomic<bool> are_trims_cancelled_ = false;
+  const std::map<std::string, uint32_t> log_ids_;  // By the names of their snapshots and bookmarks.
 };
 
 Status check_size(uint64_t size) {
@@ -154,7 +164,8 @@ Result<std::shared_ptr<Volume>> Catalog::open_volume(const std::string& name, st
   ECVOL_RETURN_IF_ERROR(check_no_rollback((*entry)->volume));
   ++(*entry)->open_serial;
   return std::make_shared<VolumeHandle>(std::move(owner), context_.scope, get_identity((*entry)->volume),
-                                        (*entry)->state, (*entry)->open_count);
+                                        (*entry)->state, (*entry)->open_count,
+                                        (*entry)->volume.snapshots.list_log_ids_by_name(kPresentLogId));
 }
 
 VolumeInfo Catalog::describe_entry(const Entry& entry) const {
@@ -179,6 +190,7 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .template_name = template_entry == entries_.end() ? "" : template_entry->second.volume.name,
           .clone_count = entry.clone_count,
           .snapshots = describe_snapshots(entry),
+          .has_pending_snapshot = creating_volume_ids_.contains(volume.id),
           .snapshot_bytes = entry.logs.count_extents() * layout_.get_extent_size(),
           .snapshot_space_bytes = entry.snapshot_reservation * layout_.get_extent_size(),
           .snapshot_reserve_bytes = volume.snapshot_reserve_extent_count.value_or(0) * layout_.get_extent_size(),

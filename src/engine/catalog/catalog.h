@@ -79,8 +79,7 @@ class Catalog {
                                 uint32_t creator);
   Status check_snapshot_creation(const std::string& name, const std::vector<std::string>& volume_names);
   Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks);
-  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin,
-                                      uint32_t creator);
+  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, ReceivedSnapshot received);
   Task<Result<uint64_t>> roll_back_volumes(std::string name, std::vector<std::string> volume_names,
                                            RollbackOptions options);
   Result<std::shared_ptr<Volume>> open_snapshot(const std::string& volume_name, const std::string& name, uint64_t nonce,

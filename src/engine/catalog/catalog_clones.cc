@@ -3,6 +3,7 @@
 
 #include "engine/catalog/catalog.h"
 #include "engine/catalog/volume_name.h"
+#include "engine/volume/received_volume.h"
 
 namespace ecvol {
 
@@ -11,6 +12,8 @@ Task<Status> Catalog::freeze_volume(std::string name) {
   const TimePoint deadline = context_.get_io_deadline();
   if (const Result<Entry*> entry = find_entry(name); entry.ok() && (*entry)->volume.is_template()) co_return Status{};
   const auto check_freeze = [&](const Entry& entry) -> Status {
+    if (is_closed_by_send(entry.volume.attributes, entry.volume.attachments))
+      return make_unfinished_send_error(entry.volume.name);
     if (entry.volume.template_id == 0) return check_no_rollback(entry.volume);
     return make_error(ErrorCode::kFailedPrecondition, "volume {} is a clone; use `ecvol volume flatten` first",
                       quote_name(name));

@@ -6,6 +6,7 @@
 #include "engine/catalog/catalog.h"
 #include "engine/catalog/snapshot_group.h"
 #include "engine/catalog/volume_name.h"
+#include "engine/volume/received_volume.h"
 
 namespace ecvol {
 namespace {
@@ -61,6 +62,7 @@ Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, bool acc
     }
     const uint32_t snapshot_id = volumes[index].rollback.snapshot_id;
     VolumeEntry& volume = volumes[index] = entry.volume;
+    erase_send_attributes(volume.attributes);
     volume.send_reserve_extent_count = 0;
     volume.rollback = {snapshot_id, count_rollback_reserve(layout_, volume, entry.logs, extent_counts[index])};
   }

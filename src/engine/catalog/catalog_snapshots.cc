@@ -6,6 +6,7 @@
 #include "engine/catalog/catalog.h"
 #include "engine/catalog/handle_request.h"
 #include "engine/catalog/volume_name.h"
+#include "engine/volume/received_volume.h"
 
 namespace ecvol {
 namespace {
@@ -120,13 +121,10 @@ Result<std::shared_ptr<Volume>> Catalog::open_snapshot(const std::string& volume
   ECVOL_RETURN_IF_ERROR(check_snapshot_available(volume, name));
   const SnapshotEntry* const snapshot = volume.snapshots.find_snapshot(name);
   if (nonce != 0 && nonce != snapshot->get_nonce()) return make_missing_snapshot_error(volume, name);
-  std::map<std::string, uint32_t> earlier_log_ids;
-  for (const SnapshotEntry& other : volume.snapshots.entries) {
-    if (other.is_listed() && other.id < snapshot->id) earlier_log_ids[other.name] = other.id;
-  }
-  return std::make_shared<SnapshotHandle>(
-      std::move(owner), context_.scope, fmt::format("{}/{}@{}", get_identity(volume), name, snapshot->get_nonce()),
-      (*entry)->state, SnapshotId{snapshot->id, snapshot->block_count * kBlockSize}, std::move(earlier_log_ids));
+  return std::make_shared<SnapshotHandle>(std::move(owner), context_.scope,
+                                          fmt::format("{}/{}@{}", get_identity(volume), name, snapshot->get_nonce()),
+                                          (*entry)->state, SnapshotId{snapshot->id, snapshot->block_count * kBlockSize},
+                                          volume.snapshots.list_log_ids_by_name(snapshot->id));
 }
 
 Result<std::vector<VolumeEntry>> Catalog::copy_volume_entries(const std::vector<std::string>& names) {
@@ -174,25 +172,28 @@ Task<Status> Catalog::delete_snapshots(std::string name, std::vector<std::string
   co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
 }
 
-// Only the last snapshot may change its name, because a reader of a later one selects it by name.
-Task<Status> Catalog::name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin,
-                                             uint32_t creator) {
-  ECVOL_CO_RETURN_IF_ERROR(check_name(name, "snapshot"));
+Task<Status> Catalog::name_received_snapshot(std::string volume_name, uint64_t nonce, ReceivedSnapshot received) {
+  ECVOL_CO_RETURN_IF_ERROR(check_name(received.name, "snapshot"));
   const TimePoint deadline = context_.get_io_deadline();
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
   Result<std::vector<VolumeEntry>> volumes = copy_volume_entries({volume_name});
   if (!volumes.ok()) co_return volumes.status();
   VolumeEntry& volume = volumes->front();
-  std::vector<SnapshotEntry>& entries = volume.snapshots.entries;
-  if (entries.empty() || entries.back().get_nonce() != nonce || entries.back().state != SnapshotState::kAvailable) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "the received snapshot is no longer the last one of volume {}",
+  const auto entry = std::ranges::find(volume.snapshots.entries, nonce, &SnapshotEntry::get_nonce);
+  if (entry == volume.snapshots.entries.end() || entry->state != SnapshotState::kAvailable) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the received snapshot of volume {} is deleted or has expired",
                          quote_name(volume.name));
   }
-  if (volume.snapshots.find_snapshot(name) != nullptr)
-    co_return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists", quote_name(volume.name + "/" + name));
-  entries.back().name = std::move(name);
-  entries.back().origin = origin;
-  entries.back().creator = creator;
+  if (received.size == 0 || received.size % kBlockSize != 0 || received.size / kBlockSize > entry->block_count)
+    co_return make_error(ErrorCode::kInvalidArgument, "the received snapshot cannot have size={}", received.size);
+  if (volume.snapshots.find_snapshot(received.name) != nullptr) {
+    co_return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists",
+                         quote_name(volume.name + "/" + received.name));
+  }
+  entry->name = std::move(received.name);
+  entry->origin = received.origin;
+  entry->creator = received.creator;
+  entry->block_count = received.size / kBlockSize;
   volume.send_reserve_extent_count = 0;
   ECVOL_CO_RETURN_IF_ERROR(check_snapshot_list(volume));
   ECVOL_CO_RETURN_IF_ERROR(check_entry_change(volume));
@@ -245,6 +246,7 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
   for (const auto& [id, entry] : entries_) table_size += encode_value(entry.volume.snapshots).size();
   for (VolumeEntry& volume : volumes) {
     ECVOL_RETURN_IF_ERROR(check_no_rollback(volume));
+    if (is_partial_copy(volume.attributes, volume.attachments)) return make_unfinished_send_error(volume.name);
     SnapshotList& list = volume.snapshots;
     if (list.find_snapshot(name) != nullptr)
       return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists", quote_name(volume.name + "/" + name));

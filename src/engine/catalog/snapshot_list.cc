@@ -57,6 +57,14 @@ UndoLogIds SnapshotList::list_log_ids() const {
   return ids;
 }
 
+std::map<std::string, uint32_t> SnapshotList::list_log_ids_by_name(uint32_t end_id) const {
+  std::map<std::string, uint32_t> log_ids;
+  for (const SnapshotEntry& entry : entries) {
+    if (entry.is_listed() && entry.id < end_id) log_ids[entry.name] = entry.id;
+  }
+  return log_ids;
+}
+
 bool SnapshotList::is_pending(uint32_t id) const {
   return !entries.empty() && entries.back().id == id && entries.back().state == SnapshotState::kPending;
 }

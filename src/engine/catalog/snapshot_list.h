@@ -1,6 +1,7 @@
 // A volume's snapshots and undo logs, as its entry in the volume table stores them.
 #pragma once
 
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -77,6 +78,8 @@ struct SnapshotList {
   const SnapshotEntry* find_first_log() const;
   size_t count_entries(SnapshotState state) const;
   UndoLogIds list_log_ids() const;
+  // Of the listed entries before `end_id`.
+  std::map<std::string, uint32_t> list_log_ids_by_name(uint32_t end_id) const;
   // Whether the last entry is `id`, and pending.
   bool is_pending(uint32_t id) const;
 

@@ -554,10 +554,9 @@ Task<Status> Controller::delete_snapshots(std::string name, std::vector<std::str
   });
 }
 
-Task<Status> Controller::name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name,
-                                                uint64_t origin, uint32_t creator) {
+Task<Status> Controller::name_received_snapshot(std::string volume_name, uint64_t nonce, ReceivedSnapshot received) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
-    return active->get_catalog().name_received_snapshot(volume_name, nonce, name, origin, creator);
+    return active->get_catalog().name_received_snapshot(volume_name, nonce, received);
   });
 }
 

@@ -97,9 +97,8 @@ class Controller {
   // freed once no older snapshot of the volume remains.
   // With `keeps_bookmarks`, the snapshots that are available become bookmarks instead.
   Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks = false);
-  // Renames the volume's last snapshot, which must have `nonce`, and sets its origin and its creator.
-  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, std::string name, uint64_t origin,
-                                      uint32_t creator);
+  // Makes the volume's snapshot with `nonce` a verified copy, and releases the send's space.
+  Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, ReceivedSnapshot received);
   // Gives the volumes the content of their snapshots `name`, and keeps their sizes and all snapshots. Refuses a volume
   // that is open or attached. Works for a quarter of the I/O timeout, and returns the bytes that remain for further
   // calls. Until one returns 0, also after a crash, none of the volumes can be opened.

@@ -10,6 +10,11 @@ constexpr std::array kSendStageNames = {"none", "checking", "copying", "verifyin
 
 }  // namespace
 
+std::string get_send_token(const VolumeAttributes& attributes) {
+  const auto token = attributes.find(kSendTokenAttribute);
+  return token == attributes.end() ? "" : token->second;
+}
+
 SendStage get_send_stage(const VolumeAttributes& attributes) {
   if (const auto stage = attributes.find(kSendStageAttribute); stage != attributes.end())
     return parse_send_stage(stage->second);
@@ -45,6 +50,12 @@ Status make_unfinished_send_error(const std::string& volume_name) {
   return make_error(ErrorCode::kFailedPrecondition,
                     "volume {0} is the target of an unfinished send; let that finish or repeat it, roll the volume "
                     "back, or keep its partial content with `ecvol snapshot abandon-send {0}`",
+                    volume_name);
+}
+
+Status make_ended_send_error(const std::string& volume_name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "another send, a client's write, a rollback or an operator has ended this send to volume {}",
                     volume_name);
 }
 

@@ -25,6 +25,8 @@ enum class SendStage : uint8_t {
   kUnknown,
 };
 
+// Empty if there is none.
+std::string get_send_token(const VolumeAttributes& attributes);
 SendStage get_send_stage(const VolumeAttributes& attributes);
 const char* get_send_stage_name(SendStage stage);
 // kNone for any other text.
@@ -38,6 +40,8 @@ bool is_partial_copy(const VolumeAttributes& attributes, const AttachmentList& a
 bool is_closed_by_send(const VolumeAttributes& attributes, const AttachmentList& attachments);
 // A refusal with kFailedPrecondition that names the commands which end the send.
 Status make_unfinished_send_error(const std::string& volume_name);
+// For a sender whose token is no longer the stored one.
+Status make_ended_send_error(const std::string& volume_name);
 inline Status check_volume_whole(const VolumeInfo& volume) {
   return is_closed_by_send(volume.attributes, volume.attachments) ? make_unfinished_send_error(volume.name) : Status();
 }

@@ -34,6 +34,14 @@ struct SnapshotInfo {
   uint32_t group_size = 0;  // The volumes of its group at the creation. 0 without a group, and for release 5.0.0.
 };
 
+// What a snapshot becomes once a send has verified it.
+struct ReceivedSnapshot {
+  std::string name;
+  uint64_t origin = 0;
+  uint32_t creator = kOperatorCreator;
+  uint64_t size = 0;  // Of the source's snapshot. The volume may be larger.
+};
+
 struct RollbackOptions {
   bool is_continuation = false;    // Starts no rollback, in case another caller has finished it.
   bool accepts_data_loss = false;  // The snapshot's unreadable blocks become zeros.

@@ -6,6 +6,9 @@
 
 namespace ecvol {
 
+// No log has this id. In a query of changes, it stands for the volume's present content.
+inline constexpr uint32_t kPresentLogId = UINT32_MAX;
+
 // The lists ascend.
 struct UndoLogIds {
   std::vector<uint32_t> listed;

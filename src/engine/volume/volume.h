@@ -37,6 +37,7 @@ struct VolumeInfo {
   std::string template_name;  // Empty unless the volume is a clone whose template is listed.
   uint32_t clone_count = 0;
   std::vector<SnapshotInfo> snapshots;  // Oldest first.
+  bool has_pending_snapshot = false;    // Its creation is in progress.
   uint64_t snapshot_bytes = 0;          // The extents of their undo logs.
   uint64_t snapshot_space_bytes = 0;    // Those, and all that is reserved for them.
   uint64_t snapshot_reserve_bytes = 0;
@@ -93,10 +94,10 @@ class Volume {
   virtual void cancel_trims() {}
   // Runs that cover the range exactly.
   virtual Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) = 0;
-  // Of a snapshot, since an earlier snapshot or bookmark of its volume. The runs cover a prefix of the range.
+  // Since a snapshot or bookmark that was earlier when the handle was opened. The runs cover a prefix of the range.
   virtual Task<Result<std::vector<ChangeRun>>> get_changes(std::string /*earlier_name*/, uint64_t /*offset*/,
                                                            uint64_t /*length*/) {
-    co_return absl::InvalidArgumentError("only a snapshot has changes");
+    co_return absl::InvalidArgumentError("this handle has no changes");
   }
 };
 

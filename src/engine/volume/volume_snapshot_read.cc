@@ -14,7 +14,7 @@ constexpr uint64_t kMaxChangeQuerySize = 128 * kMiB;
 
 Status VolumeState::check_snapshot(SnapshotId snapshot, uint64_t offset, uint64_t length) const {
   ECVOL_RETURN_IF_ERROR(check_range(0, 0, false));
-  if (!std::ranges::binary_search(log_ids_.readable, snapshot.log_id))
+  if (snapshot.log_id != kPresentLogId && !std::ranges::binary_search(log_ids_.readable, snapshot.log_id))
     return absl::NotFoundError("the snapshot is deleted or has expired");
   if (!services_.is_map_complete) return absl::DataLossError("the catalog is damaged, so snapshots cannot be read");
   if (offset <= snapshot.size && length <= snapshot.size - offset) return {};
