@@ -7,14 +7,15 @@ from stored_clone_set import create_archive, write_volume
 
 STORED_SUFFIX = "5_unreserved_snapshots"
 EXTENT_SIZE = 1280 * 1024
-SIZES = {"large": 3 * EXTENT_SIZE, "small": EXTENT_SIZE}
+SIZES = {"large": 3 * EXTENT_SIZE, "sparse": 3 * EXTENT_SIZE}
+DATA_SIZES = {"large": 3 * EXTENT_SIZE, "sparse": EXTENT_SIZE}
 FREE_SIZE = 2 * EXTENT_SIZE
 
 
 def create_snapshots(cluster):
     for name, size in SIZES.items():
         cluster.create_volume(name, size)
-        write_volume(cluster, name, [(0, size, 1)])
+        write_volume(cluster, name, [(0, DATA_SIZES[name], 1)])
     cluster.run_admin("snapshot", "create", "monday", *SIZES)
     cluster.create_volume("filler", cluster.get_status()["free_bytes"] - FREE_SIZE)
     cluster.run_verb("stop", "controller0")

@@ -3,7 +3,7 @@
 from daemon_support import run_json
 from harness import MIB, wait_until
 from snapshot_model import check_export, create_filled_volume, list_states, restart_controller, write_random
-from stored_full_snapshot_set import SIZES, STORED_SUFFIX
+from stored_full_snapshot_set import DATA_SIZES, EXTENT_SIZE, SIZES, STORED_SUFFIX
 from stored_set import load_images, start_on_images
 
 
@@ -21,7 +21,7 @@ def start_upgraded_set(start_cluster):
     cluster = start_on_images(start_cluster, load_images(STORED_SUFFIX))
     restart_controller(cluster)
     wait_until(lambda: get_health_code(cluster) == "SNAPSHOTS_UNPROTECTED", "the warning")
-    wait_until(lambda: run_json(cluster, "volume", "show", "small")["snapshot_space_bytes"] > SIZES["small"],
+    wait_until(lambda: run_json(cluster, "volume", "show", "sparse")["snapshot_space_bytes"] > EXTENT_SIZE,
                "the reservation")
     volumes = run_json(cluster, "volume", "list")
     assert [volume["name"] for volume in volumes if volume["has_unprotected_snapshots"]] == ["large"]
@@ -44,7 +44,8 @@ def test_reserve_of_a_new_volume_is_consent_and_an_expiry_shows_in_health(cluste
     overwrite_volume(cluster, "db", 8 * MIB)
     cluster.create_volume("filler", cluster.get_status()["free_bytes"])
     cluster.run_admin("snapshot", "create", "monday", "db")
-    assert "no space" in cluster.run_admin("volume", "set", "db", "--snapshot-reserve", "auto", expected_status=1).stderr
+    refusal = cluster.run_admin("volume", "set", "db", "--snapshot-reserve", "auto", expected_status=1)
+    assert "no space" in refusal.stderr
     overwrite_volume(cluster, "db", 8 * MIB)
     assert list_states(cluster) == {"db/monday": "expired"}
     assert get_health_code(cluster) == "SNAPSHOTS_EXPIRED"
@@ -54,21 +55,26 @@ def test_reserve_of_a_new_volume_is_consent_and_an_expiry_shows_in_health(cluste
     assert not run_json(cluster, "volume", "show", "db")["has_snapshot_reserve"]
 
 
-def test_snapshot_of_release_5_is_protected_where_the_space_exists(start_cluster):
+def check_stored_snapshot(cluster, name):
+    check_export(f"{cluster.uri}/{name}/monday", (b"\1" * DATA_SIZES[name]).ljust(SIZES[name], b"\0"))
+
+
+def test_snapshot_of_release_5_stays_protected_where_the_space_has_existed(start_cluster):
     cluster = start_upgraded_set(start_cluster)
-    cluster.create_volume("rest", cluster.get_status()["free_bytes"])
-    for name, size in SIZES.items():
-        overwrite_volume(cluster, name, size)
-    assert list_states(cluster) == {"large/monday": "expired", "small/monday": "ready"}
-    check_export(f"{cluster.uri}/small/monday", b"\1" * SIZES["small"])
+    overwrite_volume(cluster, "sparse", SIZES["sparse"])
+    restart_controller(cluster)
+    wait_until(lambda: run_json(cluster, "volume", "show", "large")["has_unprotected_snapshots"], "the survey")
+    assert run_json(cluster, "volume", "show", "sparse")["snapshot_space_bytes"] == 3 * EXTENT_SIZE
+    overwrite_volume(cluster, "large", SIZES["large"])
+    assert list_states(cluster) == {"large/monday": "expired", "sparse/monday": "ready"}
+    check_stored_snapshot(cluster, "sparse")
 
 
 def test_snapshot_of_release_5_gets_its_space_once_that_is_free(start_cluster):
     cluster = start_upgraded_set(start_cluster)
-    cluster.run_admin("volume", "delete", "filler")
-    assert get_health_code(cluster) == "OK"
-    status = cluster.get_status()
-    cluster.create_volume("filler", status["free_bytes"] + status["freeing_bytes"])
-    for name, size in SIZES.items():
-        overwrite_volume(cluster, name, size)
-        check_export(f"{cluster.uri}/{name}/monday", b"\1" * size)
+    cluster.run_admin("volume", "delete", "sparse", "--with-snapshots")
+    wait_until(lambda: get_health_code(cluster) == "OK", "the reservation")
+    wait_until(lambda: cluster.get_status()["freeing_bytes"] == 0, "the zeroing")
+    cluster.create_volume("rest", cluster.get_status()["free_bytes"])
+    overwrite_volume(cluster, "large", SIZES["large"])
+    check_stored_snapshot(cluster, "large")

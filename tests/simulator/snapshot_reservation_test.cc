@@ -122,6 +122,25 @@ TEST_F(SnapshotReservationTest, ExtentsAllocatedDuringTheCreationAreReservedOrRe
   EXPECT_EQ(set_.get_status().free_bytes, kExtentSize);
 }
 
+TEST_F(SnapshotReservationTest, CrashDuringACreationUnderLoadTakesNoReservation) {
+  VolumeModel& other = set_.create_volume("other", SnapshotSet::kVolumeSize);
+  set_.fill_volume(other);
+  set_.create_snapshots("first", {&volume_, &other});
+  leave_free_extents(1);
+  set_.delay_checkpoints(10ms);
+  set_.start_operation(set_.get_controller().create_snapshots("second", {volume_.name}, 1));
+  set_.start_write(volume_, 0, 64);
+  set_.wait_until([](const SetStatus& status) { return status.snapshot_bytes >= 3 * kExtentSize; });
+  set_.run_for(15ms);
+  set_.crash_controller();
+  set_.set_delay_function(nullptr);
+  set_.restart_controller();
+  ASSERT_EQ(set_.get_info(volume_).snapshots.size(), 1);
+  set_.run_for(100ms);
+  for (VolumeModel* volume : {&volume_, &other}) set_.fill_volume(*volume);
+  expect_no_expiry();
+}
+
 TEST_F(SnapshotReservationTest, RollbackNeedsNoFurtherSpace) {
   VolumeModel& snapshot = set_.create_snapshot(volume_, "old");
   set_.fill_volume(volume_);

@@ -213,7 +213,9 @@ class Catalog {
   void request_compaction();
   Task<> compact_undo_logs();
   Task<> merge_undo_log(uint32_t log_id);
-  bool can_compact() const { return !services_.is_closed && !totals_.is_damaged && !context_.scope.is_stopped(); }
+  bool can_change_in_background() const {
+    return !services_.is_closed && !totals_.is_damaged && !context_.scope.is_stopped();
+  }
   // Commits what `editor` does to the list that has the hidden log. It gets the index of that log's entry.
   Task<bool> change_hidden_entry(uint32_t log_id, HiddenEntryEditor editor);
 
@@ -255,6 +257,7 @@ class Catalog {
   void revoke_excess_reservation(Entry& entry);
   // Protects the snapshots that lack their space, as far as that is free.
   void grant_growth_reservation(Entry& entry);
+  Task<> store_granted_reservations();
   // Writes after a takeover may save a block twice, unless the set lacks the space for that.
   void start_surveys(const absl::flat_hash_set<uint32_t>& volume_ids);
   Task<> survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state);
@@ -335,6 +338,7 @@ class Catalog {
   bool has_outdated_rows_ = false;
   bool is_compaction_requested_ = false;
   bool is_compacting_ = false;
+  bool is_storing_grants_ = false;
   bool has_snapshots_flag_ = false;  // A checkpoint of this term has committed it.
   Notifier changed_;
 };

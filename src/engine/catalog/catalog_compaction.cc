@@ -23,7 +23,7 @@ Task<> Catalog::compact_undo_logs() {
 
 Task<> Catalog::merge_undo_log(uint32_t log_id) {
   const Entry* const entry = find_log_entry(log_id);
-  if (entry == nullptr || entry->volume.is_rolling_back() || !can_compact()) co_return;
+  if (entry == nullptr || entry->volume.is_rolling_back() || !can_change_in_background()) co_return;
   const std::shared_ptr<VolumeState> state = entry->state;
   const std::optional<uint64_t> extent_count = co_await run_on(state->get_executor(), state->plan_merge(log_id));
   // The other half is for the logs that take writes, whose snapshots may otherwise expire.
@@ -44,7 +44,7 @@ Task<> Catalog::merge_undo_log(uint32_t log_id) {
 }
 
 Task<bool> Catalog::change_hidden_entry(uint32_t log_id, HiddenEntryEditor editor) {
-  if (!co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }) || !can_compact())
+  if (!co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }) || !can_change_in_background())
     co_return false;
   const Entry* const entry = find_log_entry(log_id);
   if (entry == nullptr || !find_entry(get_identity(entry->volume)).ok()) co_return false;

@@ -95,6 +95,25 @@ void Catalog::grant_growth_reservation(Entry& entry) {
     return;
   entry.logs = std::move(logs);
   update_snapshot_reservation(entry);
+  if (!std::exchange(is_storing_grants_, true)) context_.scope.get_tasks().spawn(store_granted_reservations());
+}
+
+// A later term would count the copies that the log has got meanwhile, and might not find that much space.
+Task<> Catalog::store_granted_reservations() {
+  while (true) {
+    co_await yield_execution();
+    if (!co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }) || !can_change_in_background())
+      break;
+    std::vector<VolumeEntry> volumes;
+    for (const auto& [id, entry] : entries_) {
+      if (entry.volume.data_extent_count || !entry.logs.granted_data_extent_count) continue;
+      volumes.push_back(entry.volume);
+      volumes.back().data_extent_count = entry.logs.granted_data_extent_count;
+    }
+    while (!volumes.empty() && !store_.can_store_volumes(volumes)) volumes.resize(volumes.size() / 2);
+    if (volumes.empty() || !(co_await commit_snapshot_change(std::move(volumes))).ok()) break;
+  }
+  is_storing_grants_ = false;
 }
 
 void Catalog::start_surveys(const absl::flat_hash_set<uint32_t>& volume_ids) {
@@ -120,7 +139,7 @@ Task<> Catalog::survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> st
   entry->logs.wasted_weight = wasted_weight;
   update_snapshot_reservation(*entry);
   // Only damage beyond p wastes more than the set has had free.
-  if (reserved_extent_count_ > count_usable_extents() && !creating_volume_ids_.contains(entry->volume.id)) {
+  if (reserved_extent_count_ > count_usable_extents()) {
     entry->logs.unreserved_weight = std::exchange(entry->logs.wasted_weight, 0);
     update_snapshot_reservation(*entry);
   }
@@ -150,13 +169,12 @@ Status Catalog::open_new_logs(const std::vector<Cut>& cuts) {
     new_count += count_reserved_extents(layout_, volume, logs);
     openings.push_back({entry, cut.log_id, volume.data_extent_count});
   }
-  const uint64_t excess_count = reserved_extent_count_ - std::min(reserved_extent_count_, count_usable_extents());
-  ECVOL_RETURN_IF_ERROR(
-      check_snapshot_space(std::max(new_count + excess_count, old_count) - old_count, "the snapshot"));
+  ECVOL_RETURN_IF_ERROR(check_snapshot_space(std::max(new_count, old_count) - old_count, "the snapshot"));
   for (const auto& [entry, log_id, data_extent_count] : openings) {
     entry->logs = {.extents_by_log = std::move(entry->logs.extents_by_log), .open_log_id = log_id};
     set_data_extent_count(*entry, data_extent_count);
   }
+  changed_.notify_all();
   return {};
 }
 
@@ -177,7 +195,9 @@ Task<Result<std::vector<uint32_t>>> Catalog::allocate_log_extents(uint32_t log_i
       allocation = log_id > entry->logs.open_log_id ? LogAllocation::kCut : LogAllocation::kMerge;
     const uint64_t space_count = count_available_extents(*entry, log_id, allocation, count);
     const bool needs_space = allocation == LogAllocation::kWrite && space_count < count;
-    const bool may_get_space = is_changing_ || unsurveyed_extent_count_ != 0;
+    // Until its cut, a new snapshot also reserves what the open log grows by. The cut or the refusal ends that wait.
+    const bool awaits_cut = entry->logs.extents_by_log.rbegin()->first != entry->logs.open_log_id;
+    const bool may_get_space = is_changing_ || unsurveyed_extent_count_ != 0 || awaits_cut;
     const Entry* const victim = needs_space && !may_get_space ? choose_victim(*entry) : nullptr;
     if (victim != nullptr) {
       co_await expire_snapshot(*victim);
@@ -213,7 +233,9 @@ uint64_t Catalog::count_available_extents(const Entry& entry, uint32_t log_id, L
   UndoLogUsage logs = entry.logs;
   uint64_t free_count = count_extents_for_logs();
   for (uint64_t count = 0; count < max_count; ++count) {
-    const ExtentSource source = choose_extent_source(layout_, entry.volume, logs, allocation);
+    ExtentSource source = choose_extent_source(layout_, entry.volume, logs, allocation);
+    if (entry.next_volume)
+      source = std::max(source, choose_extent_source(layout_, *entry.next_volume, logs, allocation));
     if (source == ExtentSource::kNone || (source == ExtentSource::kFreeSpace && free_count-- == 0)) return count;
     logs.extents_by_log.at(log_id).push_back(kMissingLogExtent);
   }
@@ -281,7 +303,7 @@ Task<Result<uint64_t>> Catalog::reserve_send_space(std::string name, std::option
   if (!entry.ok()) co_return entry.status();
   const std::shared_ptr<VolumeState> state = (*entry)->state;
   const uint32_t log_id = (*entry)->logs.open_log_id;
-  const uint64_t block_count = std::min(saved_block_count.value_or(0), state->get_size() / kBlockSize);
+  const uint64_t block_count = std::min(saved_block_count.value_or(0), layout_.get_capacity() / kBlockSize);
   const Result<uint64_t> log_extent_count =
       co_await run_on(state->get_executor(), state->count_log_extents(block_count, deadline));
   if (!log_extent_count.ok()) co_return log_extent_count.status();

@@ -125,13 +125,14 @@ ExtentSource choose_extent_source(const Layout& layout, const VolumeEntry& volum
   const bool may_take_space = !is_prefetch || may_expire || lacks_growth_reservation(volume, usage);
   if (is_prefetch && !may_expire && get_expiry_rank(volume, usage, /*is_requester=*/true).value_or(0) != 0)
     return ExtentSource::kNone;
-  if (count_log_growth(layout, volume, usage, usage.open_log_id) != 0)
-    return usage.is_surveyed ? ExtentSource::kReservation : ExtentSource::kFreeSpace;
-  // The last extent of a send's reserve is for its snapshot, and so is one of any reserve during a creation.
-  const uint64_t kept_count = std::max<uint64_t>(is_prefetch && volume.send_reserve_extent_count != 0 ? 1 : 0,
-                                                 count_growth_extents(layout, volume, usage) != 0 ? 1 : 0);
-  const uint64_t charged_count = count_charged_extents(volume, usage);
-  if (charged_count + kept_count < count_fixed_reserve(volume)) return ExtentSource::kReservation;
+  UndoLogUsage next_usage = usage;
+  std::vector<uint32_t>& extents = next_usage.extents_by_log.at(usage.open_log_id);
+  // The last extent of a send's reserve is for its snapshot.
+  extents.resize(extents.size() + (is_prefetch && volume.send_reserve_extent_count != 0 ? 2 : 1));
+  const bool is_reserved =
+      count_reserved_extents(layout, volume, next_usage) == count_reserved_extents(layout, volume, usage);
+  if (is_reserved)
+    return count_unsurveyed_extents(volume, usage) == 0 ? ExtentSource::kReservation : ExtentSource::kFreeSpace;
   return may_take_space ? ExtentSource::kFreeSpace : ExtentSource::kNone;
 }
 

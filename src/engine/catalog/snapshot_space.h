@@ -52,6 +52,7 @@ uint64_t count_unsurveyed_extents(const VolumeEntry& volume, const UndoLogUsage&
 uint32_t count_rollback_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
                                 uint64_t added_count);
 
+// The later one is the stricter.
 enum class ExtentSource : uint8_t { kReservation, kFreeSpace, kNone };
 ExtentSource choose_extent_source(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
                                   LogAllocation allocation);

@@ -115,10 +115,7 @@ TEST(SnapshotSpaceRuleTest, AllocationTakesFreeSpaceOnlyIfItsSourceSaysSo) {
       ASSERT_TRUE(source != ExtentSource::kNone || allocation == LogAllocation::kPrefetch);
       State next = state;
       next.add_extent(state.usage.open_log_id);
-      // The cut checks the space again.
-      const bool awaits_cut = state.usage.open_log_id != state.volume.snapshots.entries.back().id;
-      ASSERT_LE(next.count_reserved(),
-                state.count_reserved() + (source != ExtentSource::kReservation || awaits_cut ? 1 : 0));
+      ASSERT_LE(next.count_reserved(), state.count_reserved() + (source != ExtentSource::kReservation ? 1 : 0));
       if (allocation == LogAllocation::kPrefetch && source != ExtentSource::kNone && !state.has_pending_entry() &&
           !get_expiry_rank(state.volume, state.usage, false) && state.volume.send_reserve_extent_count == 0) {
         ASSERT_FALSE(get_expiry_rank(next.volume, next.usage, false));
