@@ -41,8 +41,14 @@ TEST(CheckpointTest, SlowMemberThatSkipsCheckpointsKeepsItsNewestSlot) {
     return is_superblock_write(operation) ? set.get_scheduler().get_random().draw_duration(5ms, 25ms) : 0ns;
   });
   std::vector<uint64_t> written_blocks;
+  std::map<uint64_t, std::string> contents;
   set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
-    if (&disk == &set.get_disk(4) && operation.is_write() && operation.first_block * kBlockSize < kSuperblockPairSize)
+    if (&disk != &set.get_disk(4) || !operation.is_write() || operation.first_block * kBlockSize >= kSuperblockPairSize)
+      return;
+    // A new session first stores the same bytes again, which no tear can damage.
+    const Bytes bytes = disk.get_media().get_block(operation.first_block).get_bytes();
+    const std::string content(bytes.begin(), bytes.end());
+    if (std::exchange(contents[operation.first_block], content) != content)
       written_blocks.push_back(operation.first_block);
   });
   set.start_load();

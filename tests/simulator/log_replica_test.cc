@@ -108,7 +108,10 @@ TEST_P(SurvivingBlockTest, EachPositionAloneLoadsTheLog) {
   const auto [geometry, has_media_errors] = GetParam();
   for (uint32_t position = 0; position < geometry.data_count + geometry.parity_count; ++position) {
     SCOPED_TRACE(position);
-    ReplicaSet set(make_replica_options(geometry.data_count, geometry.parity_count));
+    ClusterOptions options = make_replica_options(geometry.data_count, geometry.parity_count);
+    // The default journal of a 2+1 set holds hardly more blocks than a short row has entries.
+    options.format.segment_count = 192;
+    ReplicaSet set(options);
     VolumeModel& volume = set.create_volume("volume", 4 * kMiB);
     // The length of a row depends on how many batches end within one checkpoint interval.
     for (int count = 0; count < 10 && !set.has_long_row(); ++count) set.write_long_rows(volume);

@@ -75,7 +75,7 @@ TEST_F(PastBlockageTest, WriteThatAFlappingOutageHasDelayedEndsInTime) {
     for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
     delay_tenant_requests();
     SnapshotSet::PendingStatus write;
-    for (int index = 0; index < 4; ++index) write = start_partial_write();
+    for (int index = 0; index < 8; ++index) write = start_partial_write();
     constexpr int kOutageCount = 3;
     constexpr Duration kOutageDuration = 60ms;
     constexpr Duration kServiceDuration = 30ms;

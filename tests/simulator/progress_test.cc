@@ -78,22 +78,33 @@ struct SlowDiskCase {
   bool is_other_disk_cut_off = false;
 };
 
+// Returns a set whose member 1 is slow and in sync, and its standby. In some runs the writes get that member left out.
+std::pair<std::unique_ptr<TestSet>, Node*> make_set_with_slow_member(const SlowDiskCase& parameters, Duration latency,
+                                                                     uint64_t first_seed) {
+  for (uint64_t seed = first_seed;; seed += 100) {
+    ECVOL_CHECK(seed < 2000, seed);
+    auto set = std::make_unique<TestSet>(
+        use_default_timeouts(make_cluster_options(parameters.data_count, parameters.parity_count, seed)));
+    VolumeModel& volume = set->create_full_volume();
+    if (parameters.is_other_disk_cut_off) set->remove_member(2);
+    Node& standby = set->get_cluster().start_controller();
+    set->run_for(1s);
+    set->get_disk(1).set_delay_function([=](const OperationInfo&) { return latency; });
+    // Otherwise the controller crashes before the standby has completed a slow read.
+    if (seed % 2 == 0) set->fill_volume(volume);
+    if (set->get_status().members[1].state == MemberState::kInSync) return {std::move(set), &standby};
+  }
+}
+
 TEST(ProgressTest, SlowDiskInSyncDoesNotDelayATakeover) {
   uint64_t seed = 0;
   for (const SlowDiskCase& parameters : {SlowDiskCase{2, 1, false}, {4, 2, false}, {3, 2, true}}) {
     for (const Duration latency : {40ms, 100ms, 300ms, 600ms, 850ms}) {
       SCOPED_TRACE(fmt::format("data_count={} latency={} s", parameters.data_count, to_seconds(latency)));
-      TestSet set(use_default_timeouts(make_cluster_options(parameters.data_count, parameters.parity_count, ++seed)));
-      VolumeModel& volume = set.create_full_volume();
-      if (parameters.is_other_disk_cut_off) set.remove_member(2);
-      Node& standby = set.get_cluster().start_controller();
-      set.run_for(1s);
-      set.get_disk(1).set_delay_function([=](const OperationInfo&) { return latency; });
-      // Otherwise the controller crashes before the standby has completed a slow read.
-      if (seed % 2 == 0) set.fill_volume(volume);
-      ASSERT_EQ(set.get_status().members[1].state, MemberState::kInSync);
+      const auto [owned_set, standby] = make_set_with_slow_member(parameters, latency, ++seed);
+      TestSet& set = *owned_set;
       set.crash_controller();
-      set.select_node(standby);
+      set.select_node(*standby);
       EXPECT_LT(measure_takeover_seconds(set), 2);
       set.start_load();
       set.run_for(5s);
