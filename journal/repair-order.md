@@ -43,6 +43,8 @@ time without redundancy. But recovery treats rows ahead of a cursor differently 
 ## The setting for an unconditional pause
 
 `engine.unconditional_pause` restored the old pause, and only tests used it, so it was deleted before its release. The tests of stored sets use a cap of 1 B/s instead.
-The simulator keeps the engine's field. Without it, 12 directed tests fail, and the event hashes show that 40 more would silently stop testing their dirty rows and cursors.
-A cap is no substitute there: it lets one row pass in each term, and also stops the repairs and scrubs that those tests need. The random runs had never used the product's pause.
-1,000 seeds passed with it, and every third seed now does.
+The simulator kept a field of the engine for it until 6.0.0, so 33 test files and two thirds of the seeds paused in a way that the product never does.
+Deleting it failed 12 directed tests, and the event hashes had shown that 40 more would silently stop testing their dirty rows and cursors.
+
+Those tests now call `TestSet::set_repairs_held`, which uses the product's pause and a cap of 1 B/s. A cap had been rejected because it let one window pass in each term, and the pacer now charges a block at the term's start.
+That also restores the exact cursor in the test of the stored sets. One test scrubs during its pause, and uses the pause alone, as all random runs do. 1,000 seeds passed.

@@ -31,7 +31,7 @@ def test_stored_set_recovers_and_finishes_its_rebuild(start_cluster, version):
     cluster.run_verb("restart", "controller0")
     cluster.wait_for_state("rebuilding")
     status = cluster.get_status()
-    assert status["members"][REBUILDING_MEMBER]["rebuild"]["checkpoint_bytes"] // BLOCK_SIZE - stored_cursor in (0, 1)
+    assert status["members"][REBUILDING_MEMBER]["rebuild"]["checkpoint_bytes"] == stored_cursor * BLOCK_SIZE
     assert status["members"][DIRTY_MEMBER]["dirty_bytes"] > 0
     assert status["counters"]["recovered_records"] > status["counters"]["replayed_intents"] > 0
     assert list_different_blocks(read_volumes(cluster)) == []

@@ -38,8 +38,7 @@ void AbsenceCheck::record_progress(Term& term, const Checkpoint& previous, const
   const auto is_rebuild_held = [&](const Checkpoint& state) {
     const auto members = std::span(state.slots).first(layout.get_member_count());
     return state.is_rebuild_paused &&
-           (is_pause_unconditional_ ||
-            std::ranges::count_if(members, &MemberRecord::is_out_of_sync) < layout.parity_count);
+           std::ranges::count_if(members, &MemberRecord::is_out_of_sync) < layout.parity_count;
   };
   for (const auto& [key, session] : sessions_) {
     const std::optional<uint32_t> slot = checkpoint.find_slot(session.disk_uuid);

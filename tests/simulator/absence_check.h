@@ -20,10 +20,7 @@ class AbsenceCheck {
   using Observer = std::function<void(const MemberRecord&, const std::string& action)>;
 
   AbsenceCheck(Scheduler& scheduler, const EngineOptions& options, Observer observer)
-      : scheduler_(scheduler),
-        spare_timeout_(options.spare_timeout),
-        is_pause_unconditional_(options.is_pause_unconditional),
-        observer_(std::move(observer)) {}
+      : scheduler_(scheduler), spare_timeout_(options.spare_timeout), observer_(std::move(observer)) {}
 
   // `superblock` is the current content of the reserved disk.
   void record_reservation(uint64_t key, ReservationEvent event, const Result<Superblock>& superblock);
@@ -61,7 +58,6 @@ class AbsenceCheck {
 
   Scheduler& scheduler_;
   const Duration spare_timeout_;
-  const bool is_pause_unconditional_;
   const Observer observer_;
   std::map<uint64_t, Term> terms_;
   std::map<uint64_t, Session> sessions_;  // By reservation key.

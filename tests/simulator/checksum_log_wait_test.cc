@@ -126,7 +126,7 @@ TEST_F(LogWaitTest, SuccessfulConsentOutlastsTheTerm) {
 TEST(LogMemberWaitTest, StatusNamesTheDeadMemberThatADirtyLogRowNeeds) {
   TestSet set(disable_log_replication(make_cluster_options(3, 2)));
   VolumeModel& volume = set.create_full_volume();
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   set.get_disk(0).power_off();
   set.require_ok(set.write_blocks(volume, 0));
   set.wait_until_destaged();

@@ -29,8 +29,7 @@ ClusterOptions make_cluster_options(uint32_t data_count, uint32_t parity_count, 
                      .lease_duration = 75ms,
                      .checkpoint_interval = 5ms,
                      .destage_delay = 5ms,
-                     .rebuild_window_size = 32 * kKiB,
-                     .is_pause_unconditional = true}};
+                     .rebuild_window_size = 32 * kKiB}};
 }
 
 Cluster::Cluster(ClusterOptions options)

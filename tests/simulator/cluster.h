@@ -101,6 +101,7 @@ class Cluster {
 
   // Lets the controllers that start from now on give the set a checksum table.
   void upgrade_controllers(ChecksumTableOptions options) { options_.engine.added_checksum_table = options; }
+  void set_next_pacer_options(PacerOptions options) { options_.engine.pacer = options; }
   void set_next_rank(uint32_t rank) { options_.engine.rank = rank; }
   // An empty `addresses` selects every disk, and the set of format_disks().
   Node& start_controller(std::vector<std::string> addresses = {}, KnownSet known_set = {});

@@ -108,9 +108,9 @@ TEST_P(CrashPointTest, RebuildWindowLosesNothing) {
     TestSet set(options);
     VolumeModel& volume = set.create_full_volume();
     set.remove_member(rebuilt_index);
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+    set.set_repairs_held(true);
     set.replace_member(rebuilt_index);
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+    set.set_repairs_held(false);
     schedule_power_loss(set, operation_count);
     set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
     if (!run_until_crash(set, [&] { return set.get_status().state == SetState::kHealthy; })) break;

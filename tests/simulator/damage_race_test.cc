@@ -82,8 +82,7 @@ void lose_row_during_home_write_of_copy(bool is_discarded) {
     const std::optional<RebuildStatus>& rebuild = status.members[member].rebuild;
     return rebuild && rebuild->checkpoint_bytes > row * kBlockSize;
   });
-  set.require_ok(set.get_controller().set_pacer_options({}));
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   bool is_writing = false;
   incoming_disk.set_delay_function([&](const OperationInfo& operation) {
     return is_write_of_block(operation, home.disk_block) && !std::exchange(is_writing, true) ? Duration(60ms) : 0ns;
@@ -102,7 +101,8 @@ void lose_row_during_home_write_of_copy(bool is_discarded) {
     const auto has_media_error = [](const MemberStatus& entry) { return entry.media_error_count != 0; };
     return status.bad_block_count != 0 || std::ranges::count_if(status.members, has_media_error) == 3;
   });
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
+  set.require_ok(set.get_controller().set_pacer_options({}));
   if (is_discarded) {
     EXPECT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
   }

@@ -108,14 +108,14 @@ TEST_F(DamageTest, WriteSurvivesMediaErrorsInItsRow) {
 
 TEST_F(DamageTest, ErrorCountsAreClearedOnlyAfterTheRepair) {
   const uint32_t member = get_index(0);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   get_media().set_media_error(home.disk_block);
   set.restart_controller();
   set.require_ok(set.read_blocks(volume, kDamagedBlock));
   EXPECT_EQ(set.call(set.get_controller().clear_disk_errors(member)).code(), ErrorCode::kFailedPrecondition);
   EXPECT_GT(set.get_status().members[member].media_error_count, 0);
 
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   set.run_for(1s);
   EXPECT_EQ(set.call(set.get_controller().clear_disk_errors(member)), Status());
   set.restart_controller();
@@ -261,7 +261,7 @@ TEST(ScrubTest, PausesAndResumesAcrossRestart) {
 TEST(DataLossTest, AcceptingTheLossKeepsEveryDecodableBlock) {
   TestSet set(3, 2);
   VolumeModel& volume = set.create_full_volume();
-  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+  set.set_repairs_held(true);
   for (const uint32_t index : {0, 1}) set.remove_member(index);
   ASSERT_TRUE(set.write_blocks(volume, 0, 30).ok());
   set.wait_until_destaged();
@@ -271,7 +271,7 @@ TEST(DataLossTest, AcceptingTheLossKeepsEveryDecodableBlock) {
   }
   set.get_disk(2).power_off();
   set.run_for(200ms);
-  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
+  set.set_repairs_held(false);
   EXPECT_EQ(set.call(set.get_controller().replace_disk(2, set.get_cluster().add_disk(), {})).code(),
             ErrorCode::kFailedPrecondition);
   EXPECT_EQ(set.get_status().bad_block_count, 0);
@@ -331,7 +331,7 @@ TEST(DataLossTest, AcceptingTheLossUnderLoadAndCrashesGivesNoWrongAnswer) {
     TestSet set(limit_rebuild_rate(make_cluster_options(3, parity_count, seed), 100ms));
     Random& random = set.get_scheduler().get_random();
     VolumeModel& volume = set.create_full_volume();
-    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+    set.set_repairs_held(true);
     set.start_load();
     for (uint32_t index = 0; index < parity_count; ++index) set.remove_member(index);
     set.run_for(50ms);
@@ -339,7 +339,7 @@ TEST(DataLossTest, AcceptingTheLossUnderLoadAndCrashesGivesNoWrongAnswer) {
     set.run_for(50ms);
     set.get_disk(parity_count).power_off();
     set.run_for(random.draw_duration(10ms, 50ms));
-    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
+    set.set_repairs_held(false);
     set.replace_member(parity_count, {.accept_data_loss = true});
     for (int count = 0; count < 3; ++count) {
       set.run_for(random.draw_duration({}, 30ms));

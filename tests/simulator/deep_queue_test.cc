@@ -95,7 +95,7 @@ TEST(DeepQueueTest, OutageEndsRequestsThatWaitForAdmissionWithinTheBound) {
       TestSet set(make_large_request_options());
       VolumeModel& volume = set.create_full_volume();
       if (lost_count == 2) {
-        set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+        set.set_repairs_held(true);
         set.remove_member(5);
         set.replace_member(5);
       }
@@ -111,7 +111,7 @@ TEST(DeepQueueTest, OutageEndsRequestsThatWaitForAdmissionWithinTheBound) {
       }
       set_link_states(LinkState::kOpen);
       set.wait_until(is_serving);
-      set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+      set.set_repairs_held(false);
       set.verify_set();
     }
   }
@@ -136,7 +136,7 @@ TEST(DeepQueueTest, OutageEndsQueuedWritesAndUnallocatedReadsWithinTheBound) {
 TEST(DeepQueueTest, OutageEndsWritesToAFullJournalWithinTheBound) {
   TestSet set(4, 2);
   VolumeModel& volume = set.create_full_volume();
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   for (const uint32_t index : {4, 5}) {
     set.remove_member(index);
     set.replace_member(index);
@@ -153,7 +153,7 @@ TEST(DeepQueueTest, OutageEndsWritesToAFullJournalWithinTheBound) {
   set.wait_until(is_serving);
   set.run_for(100ms);
   EXPECT_EQ(set.write_blocks(volume, 0, 64), Status());
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   set.verify_set();
 }
 

@@ -12,13 +12,13 @@ TEST(DiscardRateTest, WindowsGrowAlthoughEachWaitsForACheckpoint) {
   options.engine = {};
   TestSet set(options);
   VolumeModel& volume = set.create_full_volume();
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   set.remove_member(0);
   set.replace_member(0);
   set.get_disk(1).power_off();
   set.run_for(2 * options.engine.absence_timeout);
   set.replace_member(1, {.accept_data_loss = true});
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   for (const uint32_t index : {0, 1}) set.wait_for_member_state(index, MemberState::kInSync);
 
   const TimePoint start_time = set.get_scheduler().get_time();

@@ -154,7 +154,7 @@ TEST_F(DiskCommandTest, ProgressOfACopyBelongsToOneDiskInTheStatusAndInTheCheckp
   set_.wait_until([](const SetStatus& status) { return status.members[1].rebuild->checkpoint_bytes > 0; });
   const std::string old_uuid = set_.get_status().members[1].incoming_disk_uuid;
   EXPECT_EQ(old_uuid, read_superblock(target)->disk_uuid.to_string());
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   target.power_off();
   target.restore_image(blank_disk.get_media().copy_image());
   target.power_on();
@@ -166,7 +166,7 @@ TEST_F(DiskCommandTest, ProgressOfACopyBelongsToOneDiskInTheStatusAndInTheCheckp
     EXPECT_EQ(stored.cursor > 0, stored.disk_uuid.to_string() == old_uuid);
     return stored.cursor == 0 && ++stored_count > 1;
   });
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(false)));
+  set_.set_repairs_held(false);
   set_.verify_set();
 }
 

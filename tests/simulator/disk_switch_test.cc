@@ -190,7 +190,7 @@ TEST(DiskSwitchTest, IncompleteCopySuppliesItsRowsInAnOutageWithoutASwitch) {
   set.wait_until([](const SetStatus& status) {
     return status.members[0].rebuild->checkpoint_bytes == status.members[0].rebuild->total_bytes;
   });
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   source.power_off();
   set.run_for(200ms);
   for (uint64_t block = 64; block < 256; block += 32) set.require_ok(set.write_blocks(volume, block, 32));
@@ -522,7 +522,7 @@ TEST_F(ReplacedDiskTest, WaitingReplacementContinuesWhileItsMemberIsOffline) {
   set_.remove_member(1);
   SimulatedDisk& replacement = set_.replace_member(1);
   wait_for_quarter(set_, 1, 1);
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   set_.replace_member(0);
   second_original.power_on();
   set_.wait_until([](const SetStatus& status) {
@@ -531,7 +531,7 @@ TEST_F(ReplacedDiskTest, WaitingReplacementContinuesWhileItsMemberIsOffline) {
   set_.require_ok(set_.call(get_controller().set_disk_offline(1)));
   second_original.power_off();
   set_.start_load();
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(false)));
+  set_.set_repairs_held(false);
   set_.wait_until([&](const SetStatus&) { return has_member_disk(set_, 1, replacement); });
   set_.verify_set();
 }
@@ -568,7 +568,7 @@ TEST_F(ReplacedDiskTest, SecondReplacementKeepsTheFirstInPlaceOfTheDeadOriginal)
   set_.remove_member(0);
   SimulatedDisk& first = set_.replace_member(0);
   wait_for_quarter(set_, 0, 3);
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   const uint64_t checkpoint_bytes = set_.get_status().members[0].rebuild->checkpoint_bytes;
   set_.replace_member(0);
   set_.require_ok(set_.call(get_controller().cancel_replacement(0)));
@@ -582,7 +582,7 @@ TEST_F(ReplacedDiskTest, OriginalReturnsAfterASecondReplacement) {
   set_.remove_member(0);
   set_.replace_member(0);
   wait_for_quarter(set_, 0, 3);
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   set_.remove_member(0);
   set_.replace_member(0);
   original_.power_on();
@@ -600,7 +600,7 @@ TEST(SecondSpareTest, EitherEarlierDiskReturnsAfterWritesAndARestart) {
     set.remove_member(0);
     SimulatedDisk& first = set.replace_member(0);
     wait_for_quarter(set, 0, does_original_return ? 3 : 1);
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+    set.set_repairs_held(true);
     set.remove_member(0);
     const std::string spare = set.get_cluster().add_disk();
     set.require_ok(set.call(set.get_controller().add_spare(spare)));
@@ -620,7 +620,7 @@ TEST(SecondSpareTest, EitherEarlierDiskReturnsAfterWritesAndARestart) {
     EXPECT_EQ(set.get_status().members[0].checksum_error_count, 0);
     (does_original_return ? first : original).power_on();
     set.start_load();
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+    set.set_repairs_held(false);
     set.wait_until([&](const SetStatus&) { return has_member_disk(set, 0, set.get_cluster().get_disk(spare)); });
     EXPECT_EQ(set.stop_load().error_count, 0);
     set.wait_for_state(SetState::kHealthy);
@@ -641,7 +641,7 @@ TEST_F(ReplacedDiskTest, FormerDiskAtAnotherAddressRestoresBadBlocks) {
 }
 
 TEST_F(ReplacedDiskTest, DiskThatIsGivenUpWhilePOthersCatchUpIsKept) {
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   for (const uint32_t member : {1, 2}) set_.remove_member(member);
   set_.require_ok(set_.write_blocks(volume_, 0, 32));
   set_.wait_until_destaged();
@@ -652,7 +652,7 @@ TEST_F(ReplacedDiskTest, DiskThatIsGivenUpWhilePOthersCatchUpIsKept) {
   set_.run_for(2s);
   ASSERT_EQ(set_.get_status().members[0].former_address, cluster_.get_address(original_));
   original_.power_on();
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(false)));
+  set_.set_repairs_held(false);
   set_.wait_until(
       [](const SetStatus& status) { return status.state == SetState::kHealthy && status.bad_block_count == 0; });
   set_.verify_set();
@@ -778,17 +778,17 @@ TEST_F(ReplacedDiskTest, RepeatedReplacementFollowsTheDiskToAnotherAddress) {
 TEST_F(ReplacedDiskTest, SecondCopyTargetIsNeitherRetiredNorOverwritten) {
   set_.remove_member(0);
   set_.replace_member(0);
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   original_.power_on();
   set_.wait_until([](const SetStatus& status) { return !status.members[0].incoming_address.empty(); });
   SimulatedDisk& second_original = set_.get_disk(1);
   set_.remove_member(1);
   const std::string address = cluster_.get_address(set_.replace_member(1));
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(false)));
+  set_.set_repairs_held(false);
   wait_for_quarter(set_, 1, 0);
   second_original.power_on();
   set_.wait_until([&](const SetStatus& status) { return status.members[1].incoming_address == address; });
-  set_.require_ok(set_.call(get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
 
   EXPECT_EQ(set_.get_scheduler().run_task(examine_disk(cluster_.get_connector(), address))->role, DiskRole::kMember);
   FormatOptions options = cluster_.get_options().format;

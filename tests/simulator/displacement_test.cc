@@ -278,14 +278,14 @@ class FailingDiskTest : public DisplacementTest {
   // Copies member 2 onto a flapping target while member 0 is empty and `absent_disks` are powered off.
   void verify_flapping_copy_in_outage(const std::vector<SimulatedDisk*>& absent_disks) {
     set_.require_ok(set_.call(set_.get_controller().remove_spare(spare_address_)));
-    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+    set_.set_repairs_held(true);
     set_.remove_member(0);
     set_.replace_member(0);
     SimulatedDisk& target = set_.replace_member(2);
     // Three members stay connected, and only two of them hold data.
     for (SimulatedDisk* disk : absent_disks) disk->power_off();
     set_.run_for(options_.absence_timeout);
-    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+    set_.set_repairs_held(false);
     // In an outage the controller reconnects at once, so the absences are short.
     for (int count = 0; count < 3; ++count) flap_disks({&target});
     for (SimulatedDisk* disk : absent_disks) disk->power_on();
@@ -447,23 +447,23 @@ TEST_F(FailingDiskTest, FlappingDiskThatCatchesUpIsKept) {
 }
 
 TEST_F(FailingDiskTest, FlappingDisksAreKeptWhileTheRebuildIsPaused) {
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   set_.remove_member(1);
   SimulatedDisk& replacement = set_.replace_member(1);
   SimulatedDisk& target = set_.replace_member(2);
   flap_disks({&replacement, &target});
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+  set_.set_repairs_held(false);
   set_.wait_until([&](const SetStatus& status) { return status.members[2].address == get_address(target); });
   verify_member(1, replacement);
 }
 
 TEST_F(FailingDiskTest, HangingDiskIsKeptWhileTheRebuildIsPaused) {
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   set_.remove_member(1);
   SimulatedDisk& replacement = set_.replace_member(1);
   set_.run_for(50ms);
   hang_disk_repeatedly(replacement);
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+  set_.set_repairs_held(false);
   verify_member(1, replacement);
 }
 
@@ -619,7 +619,7 @@ TEST(CopySourceTest, TargetKeepsItsProgressAndItsMissedRowsWhenTheSourceIsGivenU
     SimulatedDisk& source = set.get_disk(2);
     SimulatedDisk& target = set.replace_member(2);
     set.run_for(1500ms);
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+    set.set_repairs_held(true);
     target.power_off();
     set.fill_volume(volume);
     set.wait_until_destaged();
@@ -635,7 +635,7 @@ TEST(CopySourceTest, TargetKeepsItsProgressAndItsMissedRowsWhenTheSourceIsGivenU
     set.run_for(100ms);
     EXPECT_EQ(set.get_status().members[2].address, set.get_cluster().get_address(target));
     EXPECT_GE(set.get_status().members[2].rebuild->checkpoint_bytes, checkpoint_bytes);
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+    set.set_repairs_held(false);
     set.verify_set();
   }
 }

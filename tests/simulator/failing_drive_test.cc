@@ -186,7 +186,7 @@ TEST_F(FailingMemberTest, DeadMemberGetsTheLastSpare) {
 }
 
 TEST_F(FailingMemberTest, CancelledCopyIsNotRepeatedOnTheNextSpare) {
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   for (const std::string& address : {spare_, add_disk("second spare")}) set_.require_ok(add_spare(address));
   reset_connections({1}, 6);
   set_.require_ok(set_.call(set_.get_controller().cancel_replacement(1)));

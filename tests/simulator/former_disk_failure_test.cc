@@ -17,7 +17,7 @@ class FormerDiskFailureTest : public testing::Test {
       const auto& rebuild = status.members[0].rebuild;
       return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes * percentage / 100;
     });
-    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+    set_.set_repairs_held(true);
     return replacement;
   }
 
@@ -91,7 +91,7 @@ TEST_F(FormerDiskFailureTest, RebuiltRowsStayReadableAfterAFailureDuringTheSwitc
   restart_after_crash();
   EXPECT_EQ(set_.read_blocks(volume_, 0, 32), Status());
   original_.power_on();
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+  set_.set_repairs_held(false);
   set_.wait_until(is_serving);
   set_.verify_volumes();
 }

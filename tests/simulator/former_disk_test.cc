@@ -14,9 +14,6 @@ using testing::HasSubstr;
 class FormerDiskTest : public testing::TestWithParam<uint64_t> {
  protected:
   Controller& get_controller() { return set_.get_controller(); }
-  void set_rebuild_paused(bool is_paused) {
-    set_.require_ok(set_.call(get_controller().set_rebuild_paused(is_paused)));
-  }
 
   // Each call changes other blocks, which are spread over the volume.
   void write_scattered_blocks() {
@@ -50,7 +47,7 @@ class FormerDiskTest : public testing::TestWithParam<uint64_t> {
     write_scattered_blocks();
     SimulatedDisk& replacement = set_.replace_member(member);
     wait_for_progress(member);
-    set_rebuild_paused(true);
+    set_.set_repairs_held(true);
     write_scattered_blocks();
     return replacement;
   }
@@ -59,9 +56,9 @@ class FormerDiskTest : public testing::TestWithParam<uint64_t> {
   void return_originals_in_outage() {
     SimulatedDisk& second_original = set_.get_disk(2);
     // Both rebuilds start together, so that neither ends before the third failure.
-    set_rebuild_paused(true);
+    set_.set_repairs_held(true);
     for (const uint32_t member : {1, 2}) set_.wait_for_session(set_.replace_member(member));
-    set_rebuild_paused(false);
+    set_.set_repairs_held(false);
     for (const uint32_t member : {1, 2}) wait_for_progress(member);
     set_.get_disk(3).power_off();
     set_.wait_for_state(SetState::kUnavailable);
@@ -70,7 +67,7 @@ class FormerDiskTest : public testing::TestWithParam<uint64_t> {
   }
 
   void verify_set_after_copies() {
-    set_rebuild_paused(false);
+    set_.set_repairs_held(false);
     set_.wait_until([](const SetStatus& status) {
       return std::ranges::all_of(status.members, [](const MemberStatus& member) {
         return member.state == MemberState::kInSync && member.incoming_address.empty();
@@ -91,20 +88,20 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FormerDiskTest, testing::Range<uint64_t>(1, 3));
 
 TEST_P(FormerDiskTest, SetSurvivesAThirdFailureAfterTwoOriginalsHaveReturned) {
   // Both rebuilds start together, so that neither ends before the originals return.
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   for (const uint32_t member : {1, 2}) {
     set_.require_ok(set_.call(get_controller().add_spare(cluster_.add_disk())));
     set_.remove_member(member);
   }
   write_scattered_blocks();
   set_.wait_for_member_state(2, MemberState::kRebuilding);
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   wait_for_progress(2);
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   write_scattered_blocks();
   set_.restart_controller();
   for (const uint32_t member : {1, 2}) set_.get_disk(member).power_on();
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   for (const uint32_t member : {1, 2}) wait_for_disk(member, set_.get_disk(member));
   set_.wait_until([](const SetStatus& status) { return status.tolerated_failure_count == 2; });
   ASSERT_EQ(set_.get_status().members[2].address, cluster_.get_address(set_.get_disk(2)));
@@ -157,7 +154,7 @@ TEST_P(FormerDiskTest, RowsOfBothDisksOfAMemberAreReadableInAnOutage) {
   set_.wait_until_destaged();
   return_originals_in_outage();
   // No disk of the two members becomes complete.
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   set_.run_for(1s);
   ASSERT_EQ(set_.get_scheduler().get_counters()["event.disk_restored"], 0);
   set_.verify_volumes();
@@ -218,7 +215,7 @@ TEST_P(FormerDiskTest, RecoveryFindsTheFragmentsOfAnOriginalThatHasReturned) {
   rebuild_partly(1);
   set_.switch_to_former_disk(1, original_);
   set_.require_ok(set_.call(get_controller().cancel_replacement(1)));
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   set_.wait_for_state(SetState::kHealthy);
   set_.set_delay_function([&](const OperationInfo& operation) {
     return operation.is_write() && set_.is_in_stripe_area(operation) ? Duration(30ms) : 0ns;

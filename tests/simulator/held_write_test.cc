@@ -183,10 +183,10 @@ TEST_P(DiscardedRowTest, DiscardReleasesARowWhoseMemberDiesBeforeItsRepair) {
   discard_three_blocks(/*has_dead_member=*/false);
   if (GetParam()) lose_fourth_block_temporarily();
   get_disk(3).get_media().set_media_error(disk_block);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   ASSERT_EQ(read_block(3), Status());
   set.remove_member(get_member(3));
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   ASSERT_EQ(write_block(0), Status());
   set.run_for(1s);
   EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);

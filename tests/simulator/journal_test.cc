@@ -91,7 +91,7 @@ TEST(JournalTest, JournalThatCannotBeTrimmedFailsWritesAndRecovers) {
   for (const bool is_restarted : {false, true}) {
     TestSet set(3, 2);
     VolumeModel& volume = set.create_full_volume();
-    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+    set.set_repairs_held(true);
     for (const uint32_t index : {0, 1}) {
       set.remove_member(index);
       set.replace_member(index);
@@ -107,7 +107,7 @@ TEST(JournalTest, JournalThatCannotBeTrimmedFailsWritesAndRecovers) {
     set.get_disk(2).power_on();
     if (is_restarted) set.restart_controller();
     set.wait_until_destaged();
-    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
+    set.set_repairs_held(false);
     set.verify_set();
   }
 }

@@ -30,7 +30,7 @@ TEST(LateAbsenceRecordTest, RebuildOverlapsNoHomeWriteFromBeforeTheRecord) {
   ASSERT_GT(backlog_bytes, 0);
   set.get_disk(0).power_off();
   set.get_disk(3).power_on();
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   SimulatedDisk& disk = set.replace_member(0, {.accept_data_loss = true});
   disk.set_delay_function([&](const OperationInfo& operation) {
     const bool is_home_write = operation.traffic_class == TrafficClass::kDestage && set.is_in_stripe_area(operation);
@@ -42,7 +42,7 @@ TEST(LateAbsenceRecordTest, RebuildOverlapsNoHomeWriteFromBeforeTheRecord) {
     });
   }
   ASSERT_EQ(set.get_status().destage_backlog_bytes, backlog_bytes) << "the home writes are no longer held";
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   set.wait_until([](const SetStatus& status) {
     return status.members[0].is_reachable &&
            (!status.members[0].rebuild || status.members[0].rebuild->cursor_bytes > 0);

@@ -235,7 +235,7 @@ TEST(MembershipTest, ThreeShortOutagesInTurnLeaveNoRowUndecodable) {
     TestSet set(3, 2, seed);
     VolumeModel& volume = set.create_full_volume();
     // Without catch-up, each outage leaves its member dirty.
-    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+    set.set_repairs_held(true);
     for (uint32_t index = 0; index < 3; ++index) {
       set.get_disk(index).power_off();
       set.run_for(30ms);
@@ -245,7 +245,7 @@ TEST(MembershipTest, ThreeShortOutagesInTurnLeaveNoRowUndecodable) {
       set.run_for(seed * 30ms);
     }
     if (seed % 2 == 0) set.restart_controller();
-    ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
+    set.set_repairs_held(false);
     set.verify_set();
   }
 }
@@ -253,7 +253,7 @@ TEST(MembershipTest, ThreeShortOutagesInTurnLeaveNoRowUndecodable) {
 TEST(MembershipTest, DirtyRowsOfAReturnedMemberAreNotRead) {
   TestSet set(3, 2);
   VolumeModel& volume = set.create_full_volume();
-  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+  set.set_repairs_held(true);
   set.remove_member(0);
   ASSERT_TRUE(set.write_blocks(volume, 0, 30).ok());
   set.wait_until_destaged();
@@ -321,7 +321,7 @@ TEST(MembershipTest, DisksOnEachOthersAddressesAreRecognized) {
 TEST(MembershipTest, ShortOutageAfterUnnoticedDeathLosesNoRow) {
   TestSet set(3, 2);
   set.create_full_volume();
-  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(true)).ok());
+  set.set_repairs_held(true);
   set.remove_member(0);
   set.replace_member(0);
   // Member 2 is dead and still looks connected when member 1 leaves for a moment.
@@ -332,7 +332,7 @@ TEST(MembershipTest, ShortOutageAfterUnnoticedDeathLosesNoRow) {
   set.stop_load();
   EXPECT_EQ(set.get_status().members[1].dirty_bytes, 0);
   set.get_disk(1).power_on();
-  ASSERT_TRUE(set.call(set.get_controller().set_rebuild_paused(false)).ok());
+  set.set_repairs_held(false);
   set.run_for(1s);
   set.wait_for_member_state(1, MemberState::kInSync);
   set.replace_member(2);

@@ -26,10 +26,6 @@ class MirrorTest : public testing::Test {
     return options;
   }
 
-  void set_rebuild_paused(bool is_paused) {
-    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(is_paused)));
-  }
-
   void wait_for_half(uint32_t member) {
     set_.wait_until([&](const SetStatus& status) {
       const auto& rebuild = status.members[member].rebuild;
@@ -131,14 +127,14 @@ TEST_F(MirrorTest, ForcedReplacementKeepsTheSourceOfADisconnectedPrimary) {
   // Member 1 completes the quorum of the command, and stays out of sync.
   set_.fill_volume(volume_);
   set_.wait_until_destaged();
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   set_.get_disk(1).power_on();
   set_.wait_for_member_state(1, MemberState::kCatchingUp);
   target.power_off();
   set_.run_for(200ms);
   const Status status = set_.call(set_.get_controller().add_spare(source_address_, /*force=*/true));
   EXPECT_THAT(std::string(status.message()), testing::HasSubstr("no redundancy is left"));
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   wait_for_primary(set_, 0, original_);
   set_.verify_volumes();
 }
@@ -165,7 +161,7 @@ TEST_F(MirrorTest, AdoptionAcceptsTheKeptSourceForADeadPrimary) {
 TEST_F(MirrorTest, WrongBlockOfAMirrorIsNotHeldAgainstItsPrimary) {
   SimulatedDisk& target = set_.replace_member(0);
   wait_for_half(0);
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   target.get_media().corrupt_block(home_.disk_block);
   for (const uint32_t member : {1, 2}) set_.get_disk(member).add_read_fault(home_.disk_block, 1, {});
   original_.power_off();
@@ -176,7 +172,7 @@ TEST_F(MirrorTest, WrongBlockOfAMirrorIsNotHeldAgainstItsPrimary) {
   set_.run_for(100ms);
   EXPECT_EQ(set_.read_blocks(volume_, block_), Status());
   EXPECT_EQ(set_.get_status().members[0].checksum_error_count, 0);
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   wait_for_primary(set_, 0, target);
   set_.verify_set();
 }
@@ -184,21 +180,21 @@ TEST_F(MirrorTest, WrongBlockOfAMirrorIsNotHeldAgainstItsPrimary) {
 TEST_F(MirrorTest, ScrubTakesACorruptBlockFromTheMirror) {
   set_.replace_member(0);
   wait_for_half(0);
-  set_rebuild_paused(true);
+  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
   for (SimulatedDisk* disk : {&original_, &set_.get_disk(1), &set_.get_disk(2)})
     disk->get_media().corrupt_block(home_.disk_block);
   set_.complete_scrub();
   EXPECT_EQ(count_events(set_, "data_lost"), 0);
   set_.require_ok(set_.call(set_.get_controller().cancel_replacement(0)));
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   set_.verify_set();
 }
 
 TEST_F(MirrorTest, AllMembersAreCopiedAtOnceUnderLoad) {
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   for (uint32_t member = 0; member < 6; ++member) set_.replace_member(member);
   set_.start_load();
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   wait_for_half(5);
   EXPECT_EQ(set_.stop_load().error_count, 0);
   set_.restart_controller();
@@ -211,13 +207,13 @@ TEST_F(MirrorTest, AllMembersAreCopiedAtOnceUnderLoad) {
 TEST_F(MirrorTest, FormerDiskCatchesUpBeforeItIsThePrimary) {
   set_.remove_member(0);
   SimulatedDisk& replacement = set_.replace_member(0);
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   set_.require_ok(set_.write_blocks(volume_, block_));
   set_.wait_until_destaged();
   original_.power_on();
   set_.run_for(1s);
   ASSERT_EQ(set_.get_status().members[0].address, cluster_.get_address(replacement));
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   wait_for_primary(set_, 0, original_);
   EXPECT_EQ(set_.get_status().members[0].incoming_address, cluster_.get_address(replacement));
   wait_for_primary(set_, 0, replacement);
@@ -227,11 +223,11 @@ TEST_F(MirrorTest, FormerDiskCatchesUpBeforeItIsThePrimary) {
 TEST_F(MirrorTest, SlowFormerDiskHoldsNoTail) {
   set_.remove_member(0);
   set_.replace_member(0);
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   set_.fill_volume(volume_);
   original_.power_on();
   set_.wait_for_session(original_);
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   original_.set_delay_function(
       [this](const OperationInfo& operation) { return set_.is_in_stripe_area(operation) ? 80ms : 0ms; });
   set_.start_load(8, 500us);

@@ -291,7 +291,7 @@ TEST(TableCopyTest, CopyDuringAnOutageWritesNoWrongParity) {
     VolumeModel& volume = set.create_full_volume();
     while (set.get_status().counters.at("merged_regions") < 8) set.fill_volume(volume);
     set.wait_until_destaged();
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+    set.set_repairs_held(true);
     const std::string target_address = set.get_cluster().get_address(set.replace_member(member));
     set.run_for(100ms);
     // The unreadable rows stand for an outage in which checkpoints still commit.
@@ -299,7 +299,7 @@ TEST(TableCopyTest, CopyDuringAnOutageWritesNoWrongParity) {
     set.get_disk((member + 1) % 6)
         .add_read_fault(layout.get_row_offset(0) / kBlockSize, layout.get_row_count(), {.is_cleared_by_write = false});
     for (const uint32_t distance : {2, 3}) set.remove_member((member + distance) % 6);
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+    set.set_repairs_held(false);
     set.run_for(1s);
     set.get_disk((member + 1) % 6).clear_read_faults();
     for (const uint32_t distance : {2, 3}) set.get_disk((member + distance) % 6).power_on();

@@ -10,10 +10,6 @@ namespace {
 
 class OtherDiskJournalTest : public testing::Test {
  protected:
-  void set_rebuild_paused(bool is_paused) {
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(is_paused)));
-  }
-
   // Members 1 and 2 die before the destage of acknowledged writes, and the former disk of member 0 is its primary
   // again. Until the switch has its quorum, member 2 only holds the tails.
   void SetUp() override {
@@ -23,7 +19,7 @@ class OtherDiskJournalTest : public testing::Test {
       const auto& rebuild = status.members[0].rebuild;
       return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes * 3 / 4;
     });
-    set_rebuild_paused(true);
+    set.set_repairs_held(true);
     if (has_other_copy) set.replace_member(5);
     set.require_ok(set.write_blocks(volume, 0, 8));
     set.wait_until_destaged();
@@ -58,7 +54,7 @@ class OtherDiskJournalTest : public testing::Test {
   }
   void verify_takeover() {
     set.wait_until([](const SetStatus& status) { return status.is_active; });
-    set_rebuild_paused(false);
+    set.set_repairs_held(false);
     set.wait_until(is_serving);
     set.verify_volumes();
     for (const uint32_t member : {1, 2}) set.get_disk(member).power_on();
@@ -181,8 +177,8 @@ class FinishedCopyJournalTest : public OtherDiskJournalTest, public testing::Wit
     });
     OtherDiskJournalTest::run_until_crash();
     set.start_load();
+    set.set_repairs_held(false);
     set.require_ok(set.get_controller().set_pacer_options({}));
-    set_rebuild_paused(false);
     const auto is_switch_stored = [this] {
       const Checkpoint checkpoint = read_superblock(set.get_disk(3))->checkpoint;
       return checkpoint.slots[0].disk_uuid == read_superblock(*replacement)->disk_uuid &&

@@ -18,10 +18,6 @@ class OtherDiskLogTest : public testing::TestWithParam<uint32_t> {
     return limit_rebuild_rate(options, 4s);
   }
 
-  void set_rebuild_paused(bool is_paused) {
-    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(is_paused)));
-  }
-
   // Leaves the original powered off, and the rebuild paused beyond the log. Only the new disk gets the last writes.
   SimulatedDisk& write_without_original() {
     set_.remove_member(member_);
@@ -30,7 +26,7 @@ class OtherDiskLogTest : public testing::TestWithParam<uint32_t> {
       const auto& rebuild = status.members[member_].rebuild;
       return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes / 2;
     });
-    set_rebuild_paused(true);
+    set_.set_repairs_held(true);
     write_first_blocks();
     return new_disk;
   }
@@ -48,7 +44,7 @@ class OtherDiskLogTest : public testing::TestWithParam<uint32_t> {
 
   void verify_takeover() {
     set_.wait_until([](const SetStatus& status) { return status.is_active; });
-    set_rebuild_paused(false);
+    set_.set_repairs_held(false);
     set_.wait_for_member_state(member_, MemberState::kInSync);
     set_.wait_until(is_serving);
     set_.verify_volumes();
@@ -110,7 +106,7 @@ TEST_P(OtherDiskLogTest, TakeoverWaitsForAnAbsentReplacement) {
   ASSERT_EQ(set_.get_scheduler().get_counters()["event.checksums_lost"], 0);
   replacement.power_on();
   set_.wait_until(is_serving);
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   set_.wait_for_member_state(member_, MemberState::kInSync);
   set_.verify_volumes();
   EXPECT_EQ(set_.get_scheduler().get_counters()["event.checksums_lost"], 0);

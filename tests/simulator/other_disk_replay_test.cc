@@ -17,7 +17,7 @@ class OtherDiskReplayTest : public testing::TestWithParam<bool> {
       const auto& rebuild = status.members[0].rebuild;
       return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes * 3 / 4;
     });
-    set_rebuild_paused(true);
+    set_.set_repairs_held(true);
     set_.require_ok(set_.write_blocks(volume_, block_));
     set_.wait_until_destaged();
   }
@@ -31,10 +31,6 @@ class OtherDiskReplayTest : public testing::TestWithParam<bool> {
       if (home.member_index == home_member && layout.get_position(row, parity_member) == layout.data_count)
         return block;
     }
-  }
-
-  void set_rebuild_paused(bool is_paused) {
-    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(is_paused)));
   }
 
   void delay_home_writes(SimulatedDisk& disk) {
@@ -71,7 +67,7 @@ class OtherDiskReplayTest : public testing::TestWithParam<bool> {
   }
 
   void verify_catch_up() {
-    set_rebuild_paused(false);
+    set_.set_repairs_held(false);
     set_.run_for(5s);
     ASSERT_TRUE(is_serving(set_.get_status())) << describe_status(set_.get_status());
     set_.verify_volumes();
@@ -129,7 +125,7 @@ TEST_F(FormerDiskCatchUpTest, CatchUpEndsWhileABlockOfTheFormerDiskIsHeld) {
   for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
   original_.power_on();
   set_.wait_for_session(original_);
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   set_.wait_until(is_serving);
   // The end of the copy would end the outage too.
   EXPECT_EQ(set_.get_status().members[0].address, set_.get_cluster().get_address(original_));
@@ -138,12 +134,12 @@ TEST_F(FormerDiskCatchUpTest, CatchUpEndsWhileABlockOfTheFormerDiskIsHeld) {
 
 TEST_F(FormerDiskCatchUpTest, WriteDuringTheSwitchReachesOneOfTheDisks) {
   original_.power_on();
-  set_rebuild_paused(false);
+  set_.set_repairs_held(false);
   for (int count = 0; set_.get_status().members[0].incoming_address.empty(); ++count) {
     ASSERT_LT(count, 10'000);
     set_.require_ok(set_.write_blocks(volume_, count % 16));
   }
-  set_rebuild_paused(true);
+  set_.set_repairs_held(true);
   set_.wait_until_destaged();
   for (const uint32_t member : {3, 4}) set_.get_disk(member).power_off();
   verify_catch_up();

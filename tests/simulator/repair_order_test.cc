@@ -13,7 +13,6 @@ class RepairOrderTest : public testing::Test {
 
   static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(4, 2);
-    options.engine.is_pause_unconditional = false;
     options.stripe_area_size = 8 * kMiB;
     return limit_rebuild_rate(options, kRebuildDuration);
   }

@@ -86,7 +86,7 @@ TEST_F(ServerLimitTest, ReplacementOnAFullServerNeedsForceUnlessTheMemberIsThere
 
 TEST_F(ServerLimitTest, CopyTargetCountsTowardItsServer) {
   spread_members("abcdef");
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   ASSERT_EQ(replace_disk(1, add_disk('a')), Status());
   EXPECT_THAT(get_message(replace_disk(2, add_disk('a'))), HasSubstr("server a would hold 3 members"));
 }

@@ -130,7 +130,7 @@ TEST_F(SlowJournalTest, OutageThatHasEndedFailsNoWrite) {
 }
 
 TEST_F(SlowJournalTest, OutageWithAQuorumEndsOverdueWrites) {
-  set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+  set_.set_repairs_held(true);
   set_.remove_member(0);
   set_.replace_member(0);
   expect_outage_to_end_overdue_writes({1, 2});

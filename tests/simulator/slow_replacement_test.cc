@@ -16,17 +16,17 @@ TEST_P(SlowReplacementTest, OtherMemberIsRebuiltFirst) {
   TestSet set(limit_rebuild_rate(options, 500ms));
   set.create_full_volume();
   for (const uint32_t member : {0, 1}) set.remove_member(member);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(!GetParam())));
+  set.set_repairs_held(!GetParam());
   set.replace_member(0);
   if (GetParam()) {
     set.wait_until([](const SetStatus& status) { return status.members[0].rebuild->cursor_bytes > 256 * kKiB; });
-    set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+    set.set_repairs_held(true);
   }
   set.replace_member(1).set_delay_function([&](const OperationInfo& operation) {
     return set.is_in_stripe_area(operation) ? Duration(operation.block_count * 4ms) : Duration();
   });
   set.run_for(100ms);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   set.wait_for_member_state(0, MemberState::kInSync);
   const std::optional<RebuildStatus> slow_rebuild = set.get_status().members[1].rebuild;
   ASSERT_TRUE(slow_rebuild);

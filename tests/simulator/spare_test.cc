@@ -57,7 +57,6 @@ TEST(SpareUseTest, DiskThatRecoversShortlyBeforeTheSpareTimeoutStays) {
 // The pause holds nothing in a set without redundancy (R9), so it does not excuse the disk's lack of progress.
 TEST(SpareUseTest, SpareReplacesAFlappingDiskDuringAPauseWithoutRedundancy) {
   ClusterOptions options = make_cluster_options(2, 1);
-  options.engine.is_pause_unconditional = false;
   TestSet set(options);
   set.get_cluster().enable_absence_check();
   set.restart_controller();  // The check has to see the start of each session.

@@ -16,7 +16,7 @@ TEST(SupersededBlockTest, IsNotReportedAsLost) {
   const Home home = set.find_home(volume, 0);
   const uint32_t rebuilt_member = set.find_home(volume, kSupersededBlock).member_index;
   SimulatedDisk& parity_disk = set.get_disk(3 - home.member_index - rebuilt_member);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   set.remove_member(rebuilt_member);
   set.replace_member(rebuilt_member);
   set.wait_for_member_state(rebuilt_member, MemberState::kRebuilding);
@@ -41,7 +41,7 @@ TEST(SupersededBlockTest, IsNotReportedAsLost) {
       [](const SetStatus& status) { return status.is_active && status.counters.at("unsolved_parities") == 1; });
   parity_disk.power_on();
   set.wait_until(is_serving);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   set.wait_for_state(SetState::kHealthy);
   EXPECT_EQ(set.get_scheduler().get_counters()["event.data_lost"], 0);
   set.verify_set();

@@ -83,13 +83,13 @@ TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfAMirrorWithMediaErrors) {
     set.get_disk(0).get_media().corrupt_block(disk_block);
     former_disk.add_read_fault(disk_block, 1, {});
   }
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   set.replace_member(1);
   set.require_ok(set.write_blocks(volume, 0));
   set.wait_until_destaged();
   former_disk.power_on();
   set.wait_for_session(former_disk);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   set.run_for(10s);
   EXPECT_EQ(set.get_scheduler().get_counters()["event.checksums_lost"], 0);
   former_disk.clear_read_faults();

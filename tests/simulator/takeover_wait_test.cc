@@ -35,7 +35,7 @@ class RebuildingSet : public TestSet {
       const auto& rebuild = status.members[1].rebuild;
       return rebuild && rebuild->checkpoint_bytes > rebuild->total_bytes / 2;
     });
-    require_ok(call(get_controller().set_rebuild_paused(true)));
+    set_repairs_held(true);
   }
 
   // Everything loses power, and all but `late_members` start again.

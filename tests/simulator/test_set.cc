@@ -285,6 +285,15 @@ void TestSet::complete_scrub() {
   wait_until([&](const SetStatus& status) { return status.scrub.completed_count > completed_count; });
 }
 
+void TestSet::set_repairs_held(bool is_held) {
+  PacerOptions options = pacer_options_;
+  if (is_held) options.max_bytes_per_second = 1;
+  cluster_.set_next_pacer_options(options);
+  if (is_held) require_ok(get_controller().set_pacer_options(options));
+  require_ok(call(get_controller().set_rebuild_paused(is_held)));
+  if (!is_held) require_ok(get_controller().set_pacer_options(options));
+}
+
 void TestSet::verify_volumes() {
   for (const std::vector<VolumeModel*>* volumes : {&volumes_, &snapshots_}) {
     for (VolumeModel* volume : *volumes) require_ok(scheduler_.run_task(tenant_.verify_volume(*node_, *volume)));

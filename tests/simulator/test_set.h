@@ -104,6 +104,8 @@ class TestSet {
   // Waits until `disk` has stored a new checkpoint, and so has a session.
   void wait_for_session(SimulatedDisk& disk);
   void complete_scrub();
+  // Pauses the rebuild, and caps this and later controllers at 1 B/s. Cursors and marks then stay, as on a large disk.
+  void set_repairs_held(bool is_held);
 
   void verify_volumes();
   // Waits for a healthy set, verifies the volumes and the parity, and verifies the volumes again without p disks.
@@ -122,6 +124,7 @@ class TestSet {
   uint64_t segment_table_offset_ = 0;
   TaskGroup requests_;
   LoadReport load_report_;
+  const PacerOptions pacer_options_ = cluster_.get_options().engine.pacer;
   bool is_load_running_ = false;
 };
 

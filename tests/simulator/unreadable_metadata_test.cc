@@ -34,7 +34,7 @@ class UnreadableStateLogTest : public UnreadableMetadataTest {
     set_.remove_member(0);
     set_.replace_member(0);
     set_.run_for(600ms);
-    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(true)));
+    set_.set_repairs_held(true);
     set_.fill_volume(volume_);
     set_.wait_until_destaged();
     checkpoint_bytes_ = set_.get_status().members[0].rebuild->checkpoint_bytes;
@@ -48,7 +48,7 @@ class UnreadableStateLogTest : public UnreadableMetadataTest {
 
   void finish_rebuild() {
     original_.power_on();
-    set_.require_ok(set_.call(set_.get_controller().set_rebuild_paused(false)));
+    set_.set_repairs_held(false);
     set_.verify_set();
   }
 

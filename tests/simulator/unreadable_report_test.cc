@@ -30,8 +30,7 @@ TEST(UnreadableReportTest, ListNamesWhatADiscardGivesUpAheadOfARebuild) {
   TestSet set(4, 2);
   VolumeModel& volume = set.create_full_volume();
   const Home home = set.find_home(volume, 0);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
-  set.require_ok(set.get_controller().set_pacer_options({.max_bytes_per_second = 1}));
+  set.set_repairs_held(true);
   for (const uint32_t distance : {1, 4}) set.remove_member((home.member_index + distance) % 6);
   set.get_disk(home.member_index).get_media().set_media_error(home.disk_block);
   ASSERT_FALSE(set.read_blocks(volume, 0).ok());

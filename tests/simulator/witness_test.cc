@@ -208,7 +208,7 @@ TEST(WitnessTest, TakeoverDoesNotWaitForASlowMember) {
 
 TEST(WitnessTest, RowThatLacksMoreThanPMembersLosesNothingWhenTheyReturn) {
   RowSet set;
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(true)));
+  set.set_repairs_held(true);
   set.remove_member(set.get_member(2));
   set.write_position(2);
   set.wait_until_destaged();
@@ -224,7 +224,7 @@ TEST(WitnessTest, RowThatLacksMoreThanPMembersLosesNothingWhenTheyReturn) {
   EXPECT_EQ(set.get_counter("undetermined_rows"), 1);
   set.set_powered({0, 1}, true);
   set.wait_until(is_serving);
-  set.require_ok(set.call(set.get_controller().set_rebuild_paused(false)));
+  set.set_repairs_held(false);
   set.verify_set();
 }
 

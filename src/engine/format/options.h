@@ -69,9 +69,6 @@ struct EngineOptions {
   bool replicates_log_rows = true;
   // Tests clear it, so that only its blocks decide a prepared trim, as they do if their checksum entries are lost.
   bool stores_trim_entries = true;
-  // Only the simulator sets it, so that a pause keeps every cursor and dirty row, as the slow rebuild of a large disk
-  // does. In the product, a forgotten pause would then cost all redundancy (journal/repair-order.md).
-  bool is_pause_unconditional = false;
   // The part of the checksum log that one pass may fill with the changes of regions that it cannot merge, beyond the
   // shares of its steps. Near a quarter, a pass would make the next one due. Tests clear it to reach the limit.
   double max_unmerged_log_fraction = 0.125;

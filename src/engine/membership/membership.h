@@ -61,10 +61,7 @@ class Membership {
   ScrubRecord& get_scrub_record() { return table_.state.scrub; }
   ChecksumRecord& get_checksum_record() { return table_.state.checksums; }
   // The operator's pause holds rebuilds and copies while the set has redundancy left, and no catch-up (R9).
-  bool is_rebuild_held() const {
-    return is_catch_up_held() || (table_.state.is_rebuild_paused && sessions_.has_redundancy());
-  }
-  bool is_catch_up_held() const { return table_.state.is_rebuild_paused && context_.options.is_pause_unconditional; }
+  bool is_rebuild_held() const { return table_.state.is_rebuild_paused && sessions_.has_redundancy(); }
   Task<Status> set_rebuild_paused(bool is_paused);
   Task<Status> record_clean_stop();
 

@@ -171,8 +171,10 @@ class Pacer {
   uint64_t in_flight_bytes_ = 0;  // Like the limit, of one member.
   double in_flight_limit_ = kBlockSize;
   TimePoint sample_start_time_;  // Earlier windows do not show the queues of the present limit.
-  TimePoint cap_turn_time_;      // The start of the last window on the cap's schedule.
-  uint64_t cap_byte_count_ = 0;  // Of that window.
+  // The start of the last window on the cap's schedule, and its size. A term starts as if it had just issued a block,
+  // so that restarts cannot exceed the cap.
+  TimePoint cap_turn_time_ = get_time();
+  uint64_t cap_byte_count_ = kBlockSize;
 
   Interval interval_;
   bool is_slow_start_ = true;              // The limit doubles until its first decrease.

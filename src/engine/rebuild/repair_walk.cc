@@ -22,8 +22,7 @@ std::optional<uint64_t> find_damaged_table_row(Array& array, uint64_t row) {
 }  // namespace
 
 uint64_t Walker::count_marked_rows(uint32_t slot) const {
-  return validity_.count_marks(slot, RowMark::kRepairable) +
-         (membership_.is_catch_up_held() ? 0 : validity_.count_marks(slot, RowMark::kDirty));
+  return validity_.count_marks(slot, RowMark::kRepairable) + validity_.count_marks(slot, RowMark::kDirty);
 }
 
 bool Walker::has_marked_rows(uint32_t slot) const {
@@ -53,9 +52,7 @@ std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row
   if (range.begin >= range.end) return {};
   const size_t max_count = divide_rounding_up(pacer_.get_window_row_count(get_assignment(slot).is_deferred), 2);
   std::vector<uint64_t> rows = validity_.list_marks(slot, RowMark::kRepairable, range, max_count);
-  if (!membership_.is_catch_up_held()) {
-    std::ranges::copy(validity_.list_marks(slot, RowMark::kDirty, range, max_count), std::back_inserter(rows));
-  }
+  std::ranges::copy(validity_.list_marks(slot, RowMark::kDirty, range, max_count), std::back_inserter(rows));
   std::ranges::sort(rows);
   rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
   rows.resize(std::min(rows.size(), max_count));
@@ -114,7 +111,7 @@ Task<bool> Walker::zero_dirty_free_rows(WindowTarget target) {
     return has_progressed = true;
   });
   pipeline.set_deferral_check(make_deferral_check(slot));
-  for (RowRange run; !membership_.is_catch_up_held();) {
+  for (RowRange run;;) {
     if (run.get_count() == 0) run = co_await find_dirty_free_rows(slot, run.end, zero_sizer.get_row_count());
     if (run.get_count() == 0 || !co_await pipeline.wait_for_turn(0)) break;
     const RowRange range{run.begin, std::min(run.end, run.begin + zero_sizer.get_row_count())};
