@@ -6,6 +6,7 @@
 
 **Cause.** The catalog dropped the template as soon as the copies were acknowledged. A copy that is undone leaves a block of zeros, which had stood for the template's block.
 
-**Fix (V15).** The template is dropped after the copies are destaged and a checkpoint has committed those tails, as for `volume freeze`.
+**Fix (V15).** The template is dropped after the copies are destaged and a checkpoint has committed those tails.
+The first fix used the wait of `volume freeze`, which needs an idle volume. An independent test showed that a flatten under load then never ended.
 
-**Test.** `FlattenTest.NeedsNoJournalRecordOfItsCopiesAfterwards`.
+**Tests.** `FlattenTest.NeedsNoJournalRecordOfItsCopiesAfterwards` and `EndsWhileTheTenantKeepsWritesInFlight`.

@@ -395,6 +395,22 @@ TEST(FlattenTest, NeedsNoJournalRecordOfItsCopiesAfterwards) {
   set.verify_volumes();
 }
 
+TEST(FlattenTest, EndsWhileTheTenantKeepsWritesInFlight) {
+  CloneSet set;
+  VolumeModel& clone = set.freeze_and_clone();
+  // A record outlasts the interval between two writes, so the volume is never idle.
+  set.set_delay_function(
+      [&](const OperationInfo& operation) { return set.is_data_record_write(operation) ? 2ms : 0ms; });
+  for (uint64_t block = 0; set.get_info(clone).template_name == "source";) {
+    const auto result = set.start_operation(run_flatten_step(set.get_controller(), "clone"));
+    for (; !result->has_value(); set.run_for(500us))
+      set.start_request(clone, {RequestType::kWrite, block++ % 32 * kBlockSize, kBlockSize});
+    ASSERT_EQ(*result, Status());
+  }
+  set.wait_until([&](const SetStatus&) { return clone.request_count == 0; });
+  set.verify_volumes();
+}
+
 TEST(FlattenTest, CrashLeavesACloneThatCanBeFlattened) {
   for (uint32_t write_count = 1; write_count < 200; write_count += 13) {
     CloneSet set;

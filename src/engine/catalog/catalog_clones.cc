@@ -79,8 +79,7 @@ Task<Result<uint64_t>> Catalog::flatten_volume(std::string name) {
   const Result<uint64_t> remaining_size = co_await run_on(state.get_executor(), state.copy_template_blocks(end_time));
   if (!remaining_size.ok() || *remaining_size != 0) co_return remaining_size;
   const TimePoint deadline = context_.get_io_deadline();
-  // An accepted loss of a record undoes its copies, whose blocks would read as zeros without the template.
-  ECVOL_CO_RETURN_IF_ERROR(co_await run_on(state.get_executor(), state.wait_until_destaged(deadline)));
+  // This commits the tails that have passed the copies.
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(deadline));
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, 0, deadline));
   VolumeEntry volume = (*entry)->volume;

@@ -49,7 +49,9 @@ Task<Result<uint64_t>> VolumeState::copy_template_blocks(TimePoint end_time) {
   }
   // Such a read would take the template's block for zeros that are written without a marker, or after its deletion.
   co_await wait_for_earlier_reads();
-  co_return 0;
+  // An accepted loss of a record undoes its copies, whose blocks would read as zeros without the template.
+  if (co_await lane_.wait_until_trimmed(context_.get_io_deadline(), [](uint64_t) { return false; })) co_return 0;
+  co_return context_.make_wait_error("the destage of the copies");
 }
 
 // The caller's entry excludes all other writes to `blocks`.
