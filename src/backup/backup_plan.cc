@@ -81,12 +81,14 @@ class BackupPlanner {
         if (copy->creator != kOperatorCreator) owner_.creator = get_backup_creator(*copy);
       }
     }
+    const bool is_unused =
+        copies.empty() && (target_.sender_identity.empty() || target_.sender_identity == source_.identity);
     // A volume that has got the name of another one of its set continues beside that one's backups.
     const bool is_successor =
-        target_.owner ? target_.owner->set_ids.back() == job_.source_set_id : copies.empty() || common_copy != nullptr;
+        target_.owner ? target_.owner->set_ids.back() == job_.source_set_id : is_unused || common_copy != nullptr;
     if (is_successor || is_restored || (common_copy != nullptr && common_copy == copies.back())) return {};
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the target volume {0} holds the backups of another source; give each source set its own "
+                      "the target volume {0} holds copies of another source; give each source set its own "
                       "--prefix, or keep them under another name with `ecvol volume rename {0} NEW_NAME`",
                       target_.name);
   }
@@ -104,7 +106,7 @@ class BackupPlanner {
     };
     const std::optional<BackupName> name = parse_backup_name(snapshot.name);
     return name && absl::AbsDuration(name->time - creation_time) <= kMaxNameTimeDifference &&
-           ((target_.is_receiving && target_.snapshots.size() <= 1) ||
+           ((target_.sender_identity == source_.identity && target_.snapshots.size() <= 1) ||
             std::ranges::any_of(target_.snapshots, is_job_backup));
   }
 

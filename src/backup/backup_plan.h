@@ -53,8 +53,8 @@ struct PlannedSnapshot {
 struct PlannedVolume {
   std::string name{};
   std::string identity{};
-  bool is_backup = false;     // Only backup jobs have written it.
-  bool is_receiving = false;  // It is the target of an unfinished send.
+  bool is_backup = false;         // Only backup jobs have written it.
+  std::string sender_identity{};  // Of the source of an unfinished send, or empty.
   std::optional<BackupOwner> owner{};
   std::vector<PlannedSnapshot> snapshots{};  // Oldest first.
 };

@@ -7,6 +7,7 @@
 
 #include "admin/backup_job.h"
 #include "backup/backup_plan.h"
+#include "backup/send_plan.h"
 
 namespace ecvol {
 namespace {
@@ -31,13 +32,19 @@ std::string get_text(const Json& document, const char* key) {
 }
 
 // `document` is a response to volume/show, or an element of that to volume/list, which has no snapshots.
-PlannedVolume decode_volume(const Json& document) {
+Result<PlannedVolume> decode_volume(const Result<Json>& response) {
+  ECVOL_RETURN_IF_ERROR(response.status());
+  const Json& document = *response;
+  if (!document.contains("backup_owner"))
+    return absl::FailedPreconditionError("a controller is older than 6.0.0; upgrade those of both sets first");
   PlannedVolume volume{.name = document.at("name"),
                        .identity = document.at("identity"),
                        .is_backup = document.at("is_backup"),
-                       .is_receiving = !document.at("send_progress").is_null(),
+
                        .owner = parse_backup_owner(get_text(document, "backup_owner"))};
-  for (const Json& snapshot : document.value("snapshots", Json::array())) {
+  if (!document.contains("snapshots")) return volume;
+  volume.sender_identity = parse_send_volume(document).progress.source;
+  for (const Json& snapshot : document.at("snapshots")) {
     using State = PlannedSnapshot::State;
     const State other_state = snapshot.at("state") == "bookmark" ? State::kBookmark : State::kExpired;
     volume.snapshots.push_back({.id = snapshot.at("id"),
@@ -49,6 +56,10 @@ PlannedVolume decode_volume(const Json& document) {
                                 .log_bytes = snapshot.at("log_bytes")});
   }
   return volume;
+}
+
+Result<PlannedVolume> load_planned_volume(const AdminClient& admin, const std::string& name) {
+  return decode_volume(admin.send_request("volume/show", {{"name", name}}));
 }
 
 struct VolumeRun {
@@ -132,13 +143,15 @@ class BackupRotation {
     ECVOL_RETURN_IF_ERROR(documents.status());
     std::set<std::string> missing_names(options_.volumes.begin(), options_.volumes.end());
     for (const Json& document : *documents) {
-      PlannedVolume volume = decode_volume(document);
+      const Result<PlannedVolume> decoded_volume = decode_volume(document);
+      ECVOL_RETURN_IF_ERROR(decoded_volume.status());
+      const PlannedVolume& volume = *decoded_volume;
       if (options_.volumes.empty() && volume.is_backup && document.at("snapshot_count") == 0) {
         handlers_.handle_note(volume.name, "skipped, because it has not yet received its first backup");
       } else if (options_.volumes.empty()
                      ? !document.at("is_template")
                      : missing_names.erase(volume.name) + missing_names.erase(volume.identity) != 0) {
-        runs_.push_back({std::move(volume)});
+        runs_.push_back({volume});
       }
     }
     for (const std::string& name : missing_names)
@@ -230,13 +243,12 @@ class BackupRotation {
   // Each step is chosen from the stored state, so that a repetition needs no knowledge of what has taken effect.
   Status run_remaining_steps(VolumeRun& run) {
     while (true) {
-      const Result<Json> source = get_source_admin().send_request("volume/show", {{"name", run.volume.identity}});
+      const Result<PlannedVolume> source = load_planned_volume(get_source_admin(), run.volume.identity);
       ECVOL_RETURN_IF_ERROR(source.status());
-      const Result<Json> target_document =
-          get_target_admin().send_request("volume/show", {{"name", get_target_name(run)}});
-      if (!target_document.ok() && !absl::IsNotFound(target_document.status())) return target_document.status();
-      const auto target = target_document.ok() ? std::optional(decode_volume(*target_document)) : std::nullopt;
-      const Result<BackupStep> step = choose_backup_step(job_, decode_volume(*source), target, run.progress);
+      const Result<PlannedVolume> target = load_planned_volume(get_target_admin(), get_target_name(run));
+      if (!target.ok() && !absl::IsNotFound(target.status())) return target.status();
+      const Result<BackupStep> step =
+          choose_backup_step(job_, *source, target.ok() ? std::optional(*target) : std::nullopt, run.progress);
       if (absl::IsNotFound(step.status()) && run.progress.sent_id.empty()) ECVOL_RETURN_IF_ERROR(run.creation_status);
       ECVOL_RETURN_IF_ERROR(step.status());
       if (step->action == Action::kCreateSnapshot || step->action == Action::kFinish) return {};
@@ -247,7 +259,7 @@ class BackupRotation {
   Status run_step(VolumeRun& run, const BackupStep& step, const PlannedVolume& target) {
     switch (step.action) {
       case Action::kSend:
-        return send_backup(run, step);
+        return send_backup(run, step, target);
       case Action::kStoreOwner:
         return store_owner(target, step.owner);
       case Action::kDeleteBackup:
@@ -282,7 +294,7 @@ class BackupRotation {
     }
   }
 
-  Status send_backup(VolumeRun& run, const BackupStep& step) const {
+  Status send_backup(VolumeRun& run, const BackupStep& step, const PlannedVolume& target) const {
     BackupProgress& progress = run.progress;
     if (progress.is_target_full) ECVOL_RETURN_IF_ERROR(wait_for_freeing(get_target_admin()));
     SendOptions send = options_.send;
@@ -292,6 +304,14 @@ class BackupRotation {
     send.target_snapshot_name = progress.new_name.empty() ? step.snapshot.name : progress.new_name;
     send.creator = step.owner.creator;
     send.is_backup = true;
+    // The step holds for the owner that it has seen. A new volume gets its owner before its first block.
+    send.check_target = [&](const Json& document) -> Status {
+      Result<PlannedVolume> volume = decode_volume(document);
+      if (!volume.ok() || volume->owner == step.owner) return volume.status();
+      if (volume->owner == target.owner && !volume->is_backup) return {};
+      volume->owner = target.owner;
+      return store_owner(*volume, step.owner);
+    };
     send.missing_bytes = &progress.missing_bytes;
     const Result<SendReport> report = send_snapshot(source_.get_endpoint(), target_.get_endpoint(), send);
     if (report.ok()) {

@@ -52,8 +52,6 @@ void add_transfer_options(CLI::App& command, TransferOptions& options) {
   add_address_option("--to-address", options.target_address, "target");
   add_choice_option(command, "--verify", options.backup.send.verifies_all, {{"changed", false}, {"all", true}},
                     "The blocks that are read back and compared (default: changed)");
-  command.add_flag("--ignore-down-sets", options.ignores_down_sets,
-                   "Assert that no set of the fleet that is down has the name of a new target");
 }
 
 // The controllers of the fleet's set `set_name`, or else the one at `socket`, and then the `standbys`.
@@ -91,14 +89,6 @@ Status run_transfer(CommandContext& context, TransferOptions& options,
   if (is_one_set && !options.target_address) options.target_address = options.source_address;
   SetConnection source(*source_controllers, options.source_address, send.deadline);
   SetConnection target(*target_controllers, options.target_address, send.deadline);
-  // While the source's set is down, an agent would open a copy with the same name instead.
-  send.check_new_name = [&](const std::string& name) {
-    Status status = check_fleet_name(context, target.get_endpoint().admin, name, options.ignores_down_sets);
-    if (!absl::IsAlreadyExists(status)) return status;
-    return make_error(status.code(),
-                      "{}; give the copy another name, with --volume for a send or --prefix for a backup",
-                      get_message(status));
-  };
   return transfer(source, target);
 }
 
@@ -120,6 +110,12 @@ Status run_send_command(CommandContext& context, TransferOptions& options, const
   send.snapshot_name = arguments.at("name");
   send.target_volume = arguments.value("target", send.source_volume);
   return run_transfer(context, options, [&](SetConnection& source, SetConnection& target) -> Status {
+    // While the source's set is down, an agent would open a copy with the same name instead.
+    send.check_new_name = [&](const std::string& name) {
+      Status status = check_fleet_name(context, target.get_endpoint().admin, name, options.ignores_down_sets);
+      if (!absl::IsAlreadyExists(status)) return status;
+      return make_error(status.code(), "{}; give the copy another name with --volume", get_message(status));
+    };
     const auto send_once = [&]() -> Status {
       const Result<SendReport> report = send_snapshot(source.get_endpoint(), target.get_endpoint(), send);
       ECVOL_RETURN_IF_ERROR(report.status());
@@ -169,6 +165,8 @@ void add_backup_commands(CLI::App& group, CommandContext& context) {
                                   "The target volume (default: the source's name)")
       ->type_name("NAME");
   add_transfer_options(send, *options);
+  send.add_flag("--ignore-down-sets", options->ignores_down_sets,
+                "Assert that no set of the fleet that is down has the name of a new target");
   send.add_flag("--force", options->backup.send.force, "Overwrite a target that has other data; its snapshots stay");
   send.add_flag("--accept-data-loss", options->backup.send.accepts_data_loss,
                 "Write zeros for the snapshot's bad blocks");

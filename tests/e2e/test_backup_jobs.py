@@ -77,6 +77,55 @@ def test_shared_target_refuses_a_second_source_with_the_same_name(cluster, vault
     check_export(f"{vault.uri}/{report['name']}", content)
 
 
+def test_first_of_two_concurrent_sources_keeps_the_target(cluster, vault, start_cluster):
+    other = start_cluster()
+    create_filled_volume(cluster, "db", MIB)
+    _, content = create_filled_volume(other, "db", MIB)
+    reports = []
+
+    def run_other_job(operation):
+        if operation == "snapshot/begin-send" and not reports:
+            reports.extend(run_backup(other, vault, "db"))
+        return False
+
+    assert run_observed_backup(cluster, vault, run_other_job, "db")[0] == 1
+    assert list(list_states(vault)) == [reports[0]["name"]]
+    check_export(f"{vault.uri}/{run_backup(other, vault, 'db')[0]['name']}", content)
+
+
+def test_second_site_gets_the_last_complete_backup_of_a_half_received_volume(cluster, vault, start_cluster):
+    site = start_cluster()
+    uri, content = create_filled_volume(cluster, "db", MIB)
+    run_backup(cluster, vault, "db")
+    write_random(uri, 0, MIB, bytearray(content))
+    run_observed_backup(cluster, vault, lambda _: run_json(vault, "volume", "show", "db")["is_partial"], "db")
+    [report] = run_backup(vault, site, "--all", "--label", "offsite")
+    check_export(f"{site.uri}/{report['name']}", content)
+    run_backup(vault, site, "--all", "--label", "offsite", expected_status=1)
+    run_backup(cluster, vault, "db")
+    [report] = run_backup(vault, site, "--all", "--label", "offsite", "--keep", 1)
+    assert list(list_states(site)) == [report["name"]]
+
+
+def test_full_target_gives_up_only_the_backup_that_is_due(cluster, vault):
+    uri, content = create_filled_volume(cluster, "db", 4 * MIB)
+    for index in range(5):
+        if index == 2:
+            vault.create_volume("filler", vault.get_status()["free_bytes"] - MIB)
+        write_random(uri, 0, 4 * MIB, content)
+        [report] = run_backup(cluster, vault, "db", "--keep", 2)
+    assert len(list_backups(vault, "db")) == 2
+    check_export(f"{vault.uri}/{report['name']}", content)
+
+
+def test_full_source_gives_up_its_bookmark(cluster, vault):
+    _, content = create_filled_volume(cluster, "db", MIB)
+    run_backup(cluster, vault, "db")
+    cluster.create_volume("filler", cluster.get_status()["free_bytes"])
+    [report] = run_backup(cluster, vault, "db")
+    check_export(f"{vault.uri}/{report['name']}", content)
+
+
 def test_snapshot_that_vanishes_before_its_send_is_a_failure(cluster, vault):
     for name in ("archive", "db"):
         cluster.create_volume(name, MIB)

@@ -199,6 +199,14 @@ TEST(BackupPlanTest, AnotherSetsVolumeOfTheSameNameIsRefused) {
   }
 }
 
+TEST(BackupPlanTest, UnfinishedSendOfAnotherSourceIsRefused) {
+  for (const std::string identity : {kSourceIdentity, "other:2"}) {
+    Model model;
+    model.target.sender_identity = identity;
+    EXPECT_EQ(model.run_night(), identity == kSourceIdentity);
+  }
+}
+
 TEST(BackupPlanTest, NewVolumeOfTheSameSetKeepsItsPredecessorsBackups) {
   Model model = make_model_with_backups();
   replace_source(model, kSourceSetId);
