@@ -28,10 +28,15 @@ Without any such rule, three nights of two sets left `east.west.east.west.east.d
 ## Unsent snapshots and full targets
 
 An unsent snapshot is sent first, because a large first copy may need several nights. Sorting errors into those of the snapshot and those of the target would have left a stuck state for each mistake,
-so any error but a lost connection replaces it.
+so any error but a lost connection replaces it. A new snapshot with bad blocks is deleted at once: left for the next run, it kept the set's health at a warning after the volume's repair.
 
 Deleting backups until the new one fits would never stop, but one large change could then cost all older states, and a run that still failed would have lost them for nothing. So retention never goes below `--keep`,
 except for the one backup that is due anyway, and only if the send has reported that its space suffices. Otherwise the run fails with an alert, and a lower `--keep` ends that.
+
+## The model
+
+`tests/e2e/test_backup_model.py` first failed with two seeds, after 8 and 19 nights, by a mistake of its own: it expected a volume that returns to a former name to leave its earlier backups there,
+and the job rightly continues their rotation.
 
 ## Alerts
 

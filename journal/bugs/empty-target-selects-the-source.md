@@ -6,7 +6,8 @@
 
 **Cause.** The empty text also stood for an absent option.
 
-**Fix.** An empty `--to`, `--to-set` or standby is a usage error.
+**Fix.** An earlier change had refused it for `backup` alone, and `send` still took it.
+An empty `--to`, `--to-set` or standby is a usage error.
 
 **Cost.** None measured.
 

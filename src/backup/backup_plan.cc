@@ -154,6 +154,10 @@ class BackupPlanner {
   Result<BackupStep> choose_step_after_creation() const {
     const auto own = std::ranges::find(own_snapshots_, progress_.new_name, &PlannedSnapshot::name);
     const PlannedSnapshot* snapshot = own != own_snapshots_.end() ? *own : nullptr;
+    if (progress_.has_failed_send) {
+      if (snapshot != nullptr) return BackupStep{Action::kDeleteSnapshot, *snapshot};
+      return absl::NotFoundError("its snapshot was given up");
+    }
     // A volume that was receiving a backup has got no snapshot, and its newest backup is its last complete state.
     if (snapshot == nullptr && source_.is_backup)
       snapshot = find_last_snapshot(source_, [](const auto& backup) { return is_copy(backup) && backup.is_ready(); });

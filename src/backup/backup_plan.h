@@ -68,10 +68,10 @@ struct BackupJob {
 
 // What one run has learnt about one volume. It first sends what an earlier run has left, and then its own snapshot.
 struct BackupProgress {
-  std::string new_name{};  // Of the run's snapshot. Empty until the run has tried to create it.
-  std::string sent_id{};   // Of the source's snapshot whose send has succeeded.
-  bool has_failed_send = false;
-  bool is_source_full = false;  // It has no space or no entry for a snapshot.
+  std::string new_name{};        // Of the run's snapshot. Empty until the run has tried to create it.
+  std::string sent_id{};         // Of the source's snapshot whose send has succeeded.
+  bool has_failed_send = false;  // The snapshot is given up.
+  bool is_source_full = false;   // It has no space or no entry for a snapshot.
   bool is_target_full = false;
   std::optional<uint64_t> missing_bytes{};  // The space that the target lacks, if that is known.
   std::set<std::string> open_backup_ids{};  // Their deletion was refused.

@@ -65,7 +65,7 @@ Result<PlannedVolume> load_planned_volume(const AdminClient& admin, const std::s
 struct VolumeRun {
   PlannedVolume volume;  // As it was when the run began.
   BackupProgress progress{};
-  Status creation_status{};
+  Status snapshot_status{};  // Why it has no new snapshot.
   bool is_finished = false;
 };
 
@@ -171,7 +171,7 @@ class BackupRotation {
     });
   }
 
-  // Returns the name of the snapshots. Volumes that have got none have a `creation_status`.
+  // Returns the name of the snapshots. Volumes that have got none have a `snapshot_status`.
   Result<std::string> create_snapshots(const VolumeRuns& runs) {
     for (int attempt = 1;; ++attempt) {
       // The wait makes the name differ from that of a run that has ended within this second.
@@ -185,8 +185,8 @@ class BackupRotation {
       // The others get their backups although some volumes refuse the snapshot.
       VolumeRuns remaining_runs;
       for (VolumeRun* run : runs) {
-        run->creation_status = prepare_snapshot(name, *run);
-        if (run->creation_status.ok()) remaining_runs.push_back(run);
+        run->snapshot_status = prepare_snapshot(name, *run);
+        if (run->snapshot_status.ok()) remaining_runs.push_back(run);
       }
       create_groups(name, remaining_runs);
       return name;
@@ -221,7 +221,7 @@ class BackupRotation {
     if (runs.empty()) return;
     const Status status = request_snapshots(name, runs);
     if (status.ok() || is_interruption(status) || runs.size() == 1) {
-      for (VolumeRun* run : runs) run->creation_status = status;
+      for (VolumeRun* run : runs) run->snapshot_status = status;
       return;
     }
     handlers_.handle_note(
@@ -235,7 +235,7 @@ class BackupRotation {
   bool run_steps(VolumeRun& run) {
     const Status status = run_with_failover(source_, target_, [&] { return run_remaining_steps(run); });
     if (status.ok()) return true;
-    const bool is_send = !run.progress.new_name.empty() && run.progress.sent_id.empty() && run.creation_status.ok();
+    const bool is_send = !run.progress.new_name.empty() && run.progress.sent_id.empty() && run.snapshot_status.ok();
     handlers_.handle_result(run.volume.name + (is_send ? "/" + run.progress.new_name : ""), status);
     return false;
   }
@@ -249,7 +249,7 @@ class BackupRotation {
       if (!target.ok() && !absl::IsNotFound(target.status())) return target.status();
       const Result<BackupStep> step =
           choose_backup_step(job_, *source, target.ok() ? std::optional(*target) : std::nullopt, run.progress);
-      if (absl::IsNotFound(step.status()) && run.progress.sent_id.empty()) ECVOL_RETURN_IF_ERROR(run.creation_status);
+      if (absl::IsNotFound(step.status()) && run.progress.sent_id.empty()) ECVOL_RETURN_IF_ERROR(run.snapshot_status);
       ECVOL_RETURN_IF_ERROR(step.status());
       if (step->action == Action::kCreateSnapshot || step->action == Action::kFinish) return {};
       ECVOL_RETURN_IF_ERROR(run_step(run, *step, target.value_or(PlannedVolume())));
@@ -322,8 +322,14 @@ class BackupRotation {
       return {};
     }
     if (absl::IsResourceExhausted(report.status()) && !std::exchange(progress.is_target_full, true)) return {};
-    if (!progress.new_name.empty() || is_interruption(report.status())) return report.status();
+    // A new snapshot stays for the next run, unless it has bad blocks, which no repair of the volume would remove.
+    const bool is_new = !progress.new_name.empty();
+    if (is_interruption(report.status()) || (is_new && !absl::IsDataLoss(report.status()))) return report.status();
     progress.has_failed_send = true;
+    if (is_new) {
+      run.snapshot_status = report.status();
+      return {};
+    }
     handlers_.handle_note(run.volume.name + "/" + step.snapshot.name,
                           "a new snapshot replaces it, because its send has failed: " + get_message(report.status()));
     return {};

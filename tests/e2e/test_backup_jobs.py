@@ -156,7 +156,8 @@ def test_retention_spares_a_backup_until_its_reader_has_ended(cluster, vault):
 def test_backup_replaces_a_snapshot_that_has_a_bad_block(cluster, vault):
     uri, content = create_filled_volume(cluster, "db", 2 * MIB)
     corrupt_block(cluster, bytes(content[MIB:MIB + BLOCK_SIZE]))
-    run_backup(cluster, vault, "db", expected_status=1)
+    assert "bad blocks" in run_backup(cluster, vault, "db", expected_status=1)[0]["error"]["message"]
+    assert list_states(cluster) == {}
     cluster.run_admin("scrub", "start", "--wait", expected_status=None)
     cluster.run_admin("bad-block", "discard", "db", "--accept-data-loss")
     write_random(uri, 0, 2 * MIB, content)

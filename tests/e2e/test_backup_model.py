@@ -6,6 +6,7 @@ ECVOL_BACKUP_NIGHTS and ECVOL_BACKUP_SEED select a longer run; see docs/testing.
 import itertools
 import os
 import random
+from copy import deepcopy
 from dataclasses import dataclass, field
 
 from backup_support import corrupt_block, run_killed_backup
@@ -15,19 +16,23 @@ from snapshot_model import BLOCK_SIZE, check_export, create_filled_volume, write
 
 NIGHT_COUNT = int(os.environ.get("ECVOL_BACKUP_NIGHTS", 5))
 KEEP_COUNT = 2
+MAX_BACKUP_COUNT = 12
+
+generate_id = itertools.count().__next__
 
 
 @dataclass
 class Volume:
     content: bytearray
-    # A restore continues the rotation of the volume whose backup it is.
-    lineage: int = field(default_factory=itertools.count().__next__)
+    # Only newer backups of its lineage may replace a backup. A restored volume has that of its backup.
+    lineage: int = field(default_factory=generate_id)
+    # Each has at most KEEP_COUNT backups. A rename starts another one.
+    rotation: int = field(default_factory=generate_id)
 
 
 @dataclass
 class Backup:
-    content: bytes
-    lineage: int
+    volume: Volume
     is_damaged: bool = False
 
 
@@ -71,7 +76,7 @@ class Site:
         new_ids = {}
         for entry in entries:
             if entry["id"] not in old_ids and (volume := self.volumes.get(entry["volume"])):
-                self.snapshots[entry["id"]] = Backup(bytes(volume.content), volume.lineage)
+                self.snapshots[entry["id"]] = Backup(deepcopy(volume))
                 new_ids[entry["volume"]] = entry["id"]
         copies = [entry for entry in run_json(self.target.cluster, "snapshot", "list")
                   if entry["origin"] and entry["volume"] in (f"{self.name}.db", f"{self.name}.web")]
@@ -83,21 +88,25 @@ class Site:
         return status
 
     def check_retention(self, backups, is_complete):
-        def count_backups(volume_name, lineage, earliest_name=""):
-            return sum(key[0] == volume_name and key[1] >= earliest_name and backup.lineage == lineage
-                       for key, backup in backups.items())
-
         for key in self.backups.keys() - backups.keys():
+            lineages = [backup.volume.lineage for other, backup in backups.items() if other[0] == key[0] and other > key]
             # A killed run may have deleted the backup that was due, to make space.
-            assert count_backups(key[0], self.backups[key].lineage, key[1]) >= KEEP_COUNT - (not is_complete), key
-        for name, volume in self.volumes.items():
-            assert not is_complete or count_backups(f"{self.name}.{name}", volume.lineage) <= KEEP_COUNT
+            assert lineages.count(self.backups[key].volume.lineage) >= KEEP_COUNT - (not is_complete), key
+        rotations = [backup.volume.rotation for backup in backups.values()]
+        assert not is_complete or all(rotations.count(volume.rotation) <= KEEP_COUNT for volume in self.volumes.values())
         self.backups = backups
+
+    def delete_old_backups(self):
+        """Those of replaced volumes stay until an operator deletes them."""
+        for name in self.volumes:
+            for key in sorted(key for key in self.backups if key[0] == f"{self.name}.{name}")[:-MAX_BACKUP_COUNT]:
+                self.target.cluster.run_admin("snapshot", "delete", "/".join(key))
+                del self.backups[key]
 
     def restore_backup(self, key, volume_name):
         self.target.cluster.run_admin("snapshot", "send", "/".join(key), "--to", self.cluster.socket, "--volume",
                                       volume_name)
-        check_export(f"{self.cluster.uri}/{volume_name}", self.backups[key].content)
+        check_export(f"{self.cluster.uri}/{volume_name}", self.backups[key].volume.content)
 
     def list_intact_backups(self):
         return [key for key, backup in self.backups.items() if not backup.is_damaged]
@@ -112,13 +121,14 @@ class Site:
         key = self.generator.choice([key for key in self.list_intact_backups() if key[0] == f"{self.name}.{name}"])
         self.delete_volume(name)
         self.restore_backup(key, name)
-        self.volumes[name] = Volume(bytearray(self.backups[key].content), self.backups[key].lineage)
+        self.volumes[name] = deepcopy(self.backups[key].volume)
 
     def swap_names(self):
         for old_name, new_name in (("db", "spare"), ("web", "db"), ("spare", "web")):
             self.cluster.run_admin("volume", "rename", old_name, new_name)
-        # A volume's earlier backups under its new name may stay for good.
-        self.volumes = {"db": Volume(self.volumes["web"].content), "web": Volume(self.volumes["db"].content)}
+        self.volumes = {"db": self.volumes["web"], "web": self.volumes["db"]}
+        for volume in self.volumes.values():
+            volume.rotation = generate_id()
 
     def recreate_volume(self):
         name = self.choose_volume()
@@ -185,8 +195,9 @@ def test_every_retained_backup_restores_after_nights_with_faults(start_cluster):
                 event(site)
             site.write_volumes()
             assert site.run_job() == 0
+            site.delete_old_backups()
             for key in site.list_intact_backups():
-                check_export(f"{site.target.cluster.uri}/{'/'.join(key)}", site.backups[key].content)
+                check_export(f"{site.target.cluster.uri}/{'/'.join(key)}", site.backups[key].volume.content)
         if night % 10 == 9 or night == NIGHT_COUNT - 1:
             for site in sites:
                 site.restore_all_backups()

@@ -22,7 +22,7 @@ constexpr uint32_t kOtherSetId = 201;
 constexpr char kSourceIdentity[] = "set:1";
 constexpr uint64_t kLogSize = 1 << 20;
 
-enum class SendResult : uint8_t { kSuccess, kFailure, kOldSnapshotFails, kFullTarget };
+enum class SendResult : uint8_t { kSuccess, kFailure, kOldSnapshotFails, kBadBlock, kFullTarget };
 
 std::string format_name(uint64_t time, const std::string& label = "backup") {
   return format_backup_name({label, absl::FromUnixSeconds(static_cast<int64_t>(time))});
@@ -61,7 +61,7 @@ struct Model {
     if (result == SendResult::kFullTarget && !std::exchange(progress.is_target_full, true)) return true;
     if (result != SendResult::kSuccess && (result != SendResult::kOldSnapshotFails || progress.new_name.empty())) {
       progress.has_failed_send = true;
-      return progress.new_name.empty();
+      return progress.new_name.empty() || result == SendResult::kBadBlock;
     }
     progress.sent_id = step.snapshot.id;
     if (std::ranges::count(target.snapshots, step.snapshot.id, &PlannedSnapshot::origin) == 0) {
@@ -133,8 +133,8 @@ void enumerate_lists(const Snapshots& kinds, size_t max_count, const std::functi
 
 // Ends a run with each result at each step, and expects the next run to succeed.
 void check_interruptions(const Model& initial_model) {
-  for (const SendResult result :
-       {SendResult::kSuccess, SendResult::kFailure, SendResult::kOldSnapshotFails, SendResult::kFullTarget}) {
+  for (const SendResult result : {SendResult::kSuccess, SendResult::kFailure, SendResult::kOldSnapshotFails,
+                                  SendResult::kBadBlock, SendResult::kFullTarget}) {
     for (int step_count = 1;; ++step_count) {
       ASSERT_LT(step_count, 20);
       Model model = initial_model;
