@@ -16,6 +16,8 @@ Only the newest log takes keys, one for each block, and a copy only for a block 
 | The extents that are allocated now | It grows with each allocation, so a takeover would find more reserved than the set has. |
 | The extents with data at the cut, stored with the volume | Chosen. It is counted again just before the cut, because guests allocate extents during a creation. |
 
+Until the cut, each extent of the old log also raises the new reservation, so it needs free space or waits. The first version allowed that excess, and after a crash took it from another volume.
+
 The bound uses a weight of 1 for a key and 509 for a copy. A log leaves an extent only after a weight of 509 × (blocks − 1), in any order of keys, which a unit test checks.
 
 ## Duplicate keys
@@ -29,7 +31,9 @@ After a takeover, writes start before the log's keys are loaded, and save some b
 | A stored allowance for each takeover | Two commits of the catalog in each takeover |
 | Count the waste again in each term | Chosen. A background *survey* reads the newest log in order, restores its bitmap and reports the waste. Until then the set holds back as many extents as that log has. If it lacks those, the first writes wait for the survey instead. |
 
-Unreadable keys count as waste. If the set cannot reserve that, the volume keeps what it has, health warns, and the write fails before the snapshot expires.
+Unreadable keys count as waste. If the set cannot reserve that, health warns, and the volume's first writes are blocked until the keys return or are discarded. After a discard, a write fails before the snapshot expires.
+The first version skipped them for the term, so an independent test made 2 s of media errors fail writes for good. It also spent an explicit reserve on duplicates. Crediting those would need a stored count for each sealed log,
+so a volume within its reserve, or within that of a send, always waits for the survey.
 
 ## Backups
 
@@ -40,10 +44,10 @@ A bookmark may expire. Protecting it would make every later temporary snapshot r
 
 ## Snapshots of 5.0.0
 
-They have no stored count. Each gets a reservation in memory, all or nothing, if it fits. A volume whose last snapshot is a copy, and which shows no sign of a guest, is taken for the target of a send and gets none;
+They have no stored count. Each gets a reservation, all or nothing, if it fits. The first version kept it only in memory, and an independent test showed that a restart then computed a larger one and dropped it. A volume whose last snapshot is a copy, and which shows no sign of a guest, is taken for the target of a send and gets none;
 otherwise an upgrade would reserve all free space of a backup set. A wrong guess expires no copy.
 
 ## Costs
 
-A snapshot of a full volume needs the volume's size in free space. In a set with less free space than the newest logs of its protected volumes take, first writes after a takeover wait for those logs' keys.
+A snapshot of a full volume needs the volume's size in free space. In a set with less free space than the newest logs of its protected volumes take, first writes after a takeover wait for those logs' keys. So do those of a volume within an explicit reserve.
 A compaction takes one more commit of the catalog.

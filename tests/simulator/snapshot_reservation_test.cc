@@ -220,6 +220,37 @@ TEST_F(SnapshotReservationTest, TakeoversInAFullSetWasteNoReservedSpace) {
   expect_no_expiry();
 }
 
+TEST_F(SnapshotReservationTest, TakeoversSpendNoExplicitReserve) {
+  set_.require_ok(set_reserve(7 * kExtentSize));
+  set_.create_snapshot(volume_, "s");
+  set_.require_ok(set_.write_blocks(volume_, 0, 64));
+  overwrite_after_takeover();
+  leave_free_extents(0);
+  set_.fill_volume(volume_);
+  expect_no_expiry();
+}
+
+// The parameter is the log's extent whose keys are unreadable at the takeover. The last one has a single key.
+class UnreadableKeysInAFullSetTest : public SnapshotReservationTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Extents, UnreadableKeysInAFullSetTest, testing::Values(0, 2));
+
+TEST_P(UnreadableKeysInAFullSetTest, BlockFirstWritesUntilTheyReturn) {
+  set_.create_snapshot(volume_, "s");
+  leave_free_extents(0);
+  set_.require_ok(set_.write_blocks(volume_, 0, 31));
+  set_.wait_until_destaged();
+  set_.crash_controller();
+  set_.damage_row(set_.find_key_blocks().at(GetParam()));
+  set_.restart_controller();
+  EXPECT_FALSE(set_.write_blocks(volume_, 0, 40).ok());
+  set_.wait_until([](const SetStatus& status) { return status.unprotected_volume_count == 1; });
+  set_.clear_read_faults();
+  set_.complete_scrub();
+  set_.wait_until([](const SetStatus& status) { return status.unprotected_volume_count == 0; });
+  set_.fill_volume(volume_);
+  expect_no_expiry();
+}
+
 TEST_F(SnapshotReservationTest, DuplicateKeysOfATakeoverStayReserved) {
   set_.create_snapshot(volume_, "s");
   set_.require_ok(set_.write_blocks(volume_, 0, 64));

@@ -258,9 +258,9 @@ class Catalog {
   // Protects the snapshots that lack their space, as far as that is free.
   void grant_growth_reservation(Entry& entry);
   Task<> store_granted_reservations();
-  // Writes after a takeover may save a block twice, unless the set lacks the space for that.
   void start_surveys(const absl::flat_hash_set<uint32_t>& volume_ids);
-  Task<> survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state);
+  Task<> survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state, bool may_waste);
+  void set_wasted_weight(Entry& entry, uint64_t weight);
   // kUnavailable if a refusal of `extent_count` extents may be wrong.
   Status check_surveys(uint64_t extent_count) const;
   // Precedes the cuts at once, so that no extent gets data in between.

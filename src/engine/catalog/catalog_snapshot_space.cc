@@ -117,33 +117,43 @@ Task<> Catalog::store_granted_reservations() {
 }
 
 void Catalog::start_surveys(const absl::flat_hash_set<uint32_t>& volume_ids) {
-  const auto has_limited_space = [](const Entry& entry) {
-    return entry.unsurveyed_extent_count != 0 || entry.volume.snapshot_reserve_extent_count.value_or(0) != 0;
-  };
-  uint64_t extent_count = reserved_extent_count_;
-  for (const auto& [id, entry] : entries_)
-    extent_count += has_limited_space(entry) ? entry.logs.count_extents(entry.logs.open_log_id) : 0;
+  const bool has_spare_space = reserved_extent_count_ + unsurveyed_extent_count_ <= count_usable_extents();
   for (const auto& [id, entry] : entries_) {
     if (!volume_ids.contains(id) || entry.logs.is_surveyed) continue;
-    if (extent_count > count_usable_extents() && has_limited_space(entry)) entry.state->forbid_duplicate_keys();
-    context_.scope.get_tasks().spawn(survey_open_log(entry.logs.open_log_id, entry.state));
+    context_.scope.get_tasks().spawn(survey_open_log(entry.logs.open_log_id, entry.state,
+                                                     may_waste_space(entry.volume, entry.logs, has_spare_space)));
   }
 }
 
-Task<> Catalog::survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state) {
-  const uint64_t wasted_weight = co_await run_on(state->get_executor(), state->survey_open_log(log_id));
-  Entry* const entry = find_log_entry(log_id);
-  if (entry == nullptr || entry->logs.open_log_id != log_id || context_.scope.is_stopped()) co_return;
-  const bool had_unsurveyed_extents = entry->unsurveyed_extent_count != 0;
-  entry->logs.is_surveyed = true;
-  entry->logs.wasted_weight = wasted_weight;
-  update_snapshot_reservation(*entry);
+// First writes wait as long as the set lacks the space for the duplicates of unreadable keys that may return.
+Task<> Catalog::survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state, bool may_waste) {
+  const auto permit_waste = [&] { state->permit_waste(); };
+  if (may_waste) co_await call_on(state->get_executor(), permit_waste);
+  while (true) {
+    const TimePoint start_time = get_time();
+    const LogSurvey survey = co_await run_on(state->get_executor(), state->survey_open_log(log_id));
+    Entry* const entry = find_log_entry(log_id);
+    if (entry == nullptr || entry->logs.open_log_id != log_id || context_.scope.is_stopped()) co_return;
+    set_wasted_weight(*entry, survey.wasted_weight);
+    const bool must_wait = survey.may_improve && entry->logs.unreserved_weight != 0;
+    if (!must_wait) co_await call_on(state->get_executor(), permit_waste);
+    const Duration delay = std::max(context_.timeouts.min_repair_pass_interval, get_time() - start_time);
+    if (!survey.may_improve || !co_await context_.scope.sleep_for(must_wait ? delay : Duration())) co_return;
+  }
+}
+
+void Catalog::set_wasted_weight(Entry& entry, uint64_t weight) {
+  const bool had_unsurveyed_extents = entry.unsurveyed_extent_count != 0;
+  entry.logs.is_surveyed = true;
+  entry.logs.wasted_weight = weight;
+  entry.logs.unreserved_weight = 0;
+  update_snapshot_reservation(entry);
   // Only damage beyond p wastes more than the set has had free.
   if (reserved_extent_count_ > count_usable_extents()) {
-    entry->logs.unreserved_weight = std::exchange(entry->logs.wasted_weight, 0);
-    update_snapshot_reservation(*entry);
+    entry.logs.unreserved_weight = std::exchange(entry.logs.wasted_weight, 0);
+    update_snapshot_reservation(entry);
   }
-  grant_growth_reservation(*entry);
+  grant_growth_reservation(entry);
   if (had_unsurveyed_extents && unsurveyed_extent_count_ == 0) update_totals();
   update_free_bytes();
   changed_.notify_all();

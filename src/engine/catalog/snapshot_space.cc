@@ -107,6 +107,13 @@ uint64_t count_unsurveyed_extents(const VolumeEntry& volume, const UndoLogUsage&
   return has_growth && !usage.is_surveyed ? usage.count_extents(usage.open_log_id) : 0;
 }
 
+// Only the growth is reserved anew for the duplicates. They would spend a fixed reserve.
+bool may_waste_space(const VolumeEntry& volume, const UndoLogUsage& usage, bool has_spare_space) {
+  if (count_unsurveyed_extents(volume, usage) != 0) return has_spare_space;
+  return count_charged_extents(volume, usage) > count_fixed_reserve(volume) ||
+         std::ranges::none_of(volume.snapshots.entries, &SnapshotEntry::has_content);
+}
+
 uint32_t count_rollback_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
                                 uint64_t added_count) {
   if (get_data_extent_count(volume, usage) && needs_growth_reservation(volume))

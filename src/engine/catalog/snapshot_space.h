@@ -48,6 +48,9 @@ uint64_t count_charged_extents(const VolumeEntry& volume, const UndoLogUsage& us
 uint64_t count_reserved_extents(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage);
 // What the survey of the open log may add to those.
 uint64_t count_unsurveyed_extents(const VolumeEntry& volume, const UndoLogUsage& usage);
+// Whether writes may precede that survey, and so save a block twice. `has_spare_space` says that the set has the
+// unsurveyed extents of all volumes.
+bool may_waste_space(const VolumeEntry& volume, const UndoLogUsage& usage, bool has_spare_space);
 // StoredRollback::reserve_extent_count, if the open log takes at most `added_count` further extents for the rollback.
 uint32_t count_rollback_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
                                 uint64_t added_count);

@@ -26,13 +26,27 @@ UndoLog::UndoLog(UndoLogServices services, uint32_t id, std::vector<uint32_t> ex
     : services_(std::move(services)), context_(services_.context), id_(id), extents_(std::move(extents)) {}
 
 void UndoLog::start_loading() {
-  is_loaded_ = false;
+  is_loaded_ = may_waste_space_ = false;
   context_.scope.get_tasks().spawn_on(services_.lane.get_executor(), load_keys(shared_from_this()));
 }
 
+void UndoLog::permit_waste() {
+  may_waste_space_ = true;
+  are_keys_blocked_ = false;
+  changed_.notify_all();
+}
+
 Task<Status> UndoLog::wait_until_loaded(RequestDeadline deadline) {
-  const auto is_finished = [this] { return is_loaded_ || is_dropped_ || context_.scope.is_stopped(); };
-  const auto is_blocked = [this] { return services_.sessions.has_excess_loss(); };
+  return wait_for_keys(is_loaded_, deadline);
+}
+
+Task<Status> UndoLog::wait_until_permitted(RequestDeadline deadline) {
+  return wait_for_keys(may_waste_space_, deadline);
+}
+
+Task<Status> UndoLog::wait_for_keys(const bool& is_ready, RequestDeadline deadline) {
+  const auto is_finished = [&] { return is_ready || is_dropped_ || context_.scope.is_stopped(); };
+  const auto is_blocked = [this] { return are_keys_blocked_ || services_.sessions.has_excess_loss(); };
   if (co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked) &&
       !context_.scope.is_stopped()) {
     co_return Status{};
@@ -44,7 +58,7 @@ void UndoLog::seal_log(bool is_stored) {
   is_sealed_ = true;
   saved_blocks_ = {};
   if (is_stored) head_ = committed_end_ = {static_cast<uint32_t>(extents_.size())};
-  changed_.notify_all();
+  permit_waste();
 }
 
 void UndoLog::drop_log() {
@@ -214,7 +228,12 @@ Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
     const bool is_searched = status.ok() && cursor.key_count >= kMaxHeadScanKeyBlockCount * kUndoKeysPerBlock &&
                              head_block_.get_key_count() == 0;
     if (is_searched) status = co_await repeat_step([&] { return search_extent_end(cursor, head_block_); });
-    if (!status.ok()) {
+    if (!status.ok() && !may_waste_space_ && !co_await is_key_block_lost(cursor, context_.get_io_deadline())) {
+      set_keys_blocked();
+      if (!co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval)) co_return;
+      ++extent_index;
+      head_block_ = {};
+    } else if (!status.ok()) {
       head_ = {extent_index + 1};
       head_block_ = {};
     } else if (cursor != UndoPosition{extent_index}) {

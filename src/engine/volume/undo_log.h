@@ -47,6 +47,13 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   void start_loading();
   bool is_loaded() const { return is_loaded_; }
   Task<Status> wait_until_loaded(RequestDeadline deadline);
+  // Until permit_waste(), a loaded log takes no key, and its load waits for an unreadable end that may return.
+  bool may_waste_space() const { return may_waste_space_; }
+  void permit_waste();
+  Task<Status> wait_until_permitted(RequestDeadline deadline);
+  // Says that both waits are for keys with damage beyond p.
+  void set_keys_blocked() { are_keys_blocked_ = !may_waste_space_; }
+  bool are_keys_blocked() const { return are_keys_blocked_; }
   // A later log gets the further keys. `is_stored` says that an earlier term has written this one.
   void seal_log(bool is_stored = false);
   // No further operation starts.
@@ -113,6 +120,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   Task<Result<uint64_t>> find_unused_block(uint64_t begin, uint64_t end,
                                            absl::FunctionRef<uint64_t(uint64_t)> get_address,
                                            absl::FunctionRef<bool(uint64_t index, const Block&)> is_used);
+  Task<Status> wait_for_keys(const bool& is_ready, RequestDeadline deadline);
   Task<> load_keys(std::shared_ptr<UndoLog> self);
   void enqueue_keys(std::vector<BlockWrite> copies);
   Task<> allocate_extents(std::shared_ptr<UndoLog> self, size_t count, bool may_expire);
@@ -135,6 +143,8 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   size_t prefetch_extent_count_ = 0;  // The size of `extents_` at the last allocation ahead.
   size_t pin_count_ = 0;
   bool is_loaded_ = true;
+  bool may_waste_space_ = true;
+  bool are_keys_blocked_ = false;
   bool is_sealed_ = false;
   bool is_dropped_ = false;
   bool is_allocating_ = false;

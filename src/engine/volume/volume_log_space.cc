@@ -6,21 +6,14 @@
 
 namespace ecvol {
 
-Task<Status> VolumeState::wait_for_saved_blocks(RequestDeadline deadline) {
-  const auto is_finished = [this] { return undo_logs_.empty() || undo_logs_.back()->get_id() != awaited_log_id_; };
-  const auto is_blocked = [this] { return services_.sessions.has_excess_loss(); };
-  if (co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked)) co_return Status{};
-  co_return context_.make_wait_error("the keys of a snapshot");
-}
-
 // What a finished extent lacks of its weight in first keys is wasted, whether on duplicates, on unreadable keys or on
 // nothing. The second pass covers the keys that were queued during the first.
-Task<uint64_t> VolumeState::survey_open_log(uint32_t log_id) {
-  if (undo_logs_.empty() || undo_logs_.back()->get_id() != log_id) co_return 0;
+Task<LogSurvey> VolumeState::survey_open_log(uint32_t log_id) {
+  if (undo_logs_.empty() || undo_logs_.back()->get_id() != log_id) co_return LogSurvey{};
   const std::shared_ptr<UndoLog> log = undo_logs_.back();
   const uint64_t extent_weight = get_extent_weight(context_.layout);
   SavedBlocks found_blocks;
-  uint64_t wasted_weight = 0;
+  LogSurvey survey;
   uint64_t first_weight = 0;  // Both are of the cursor's extent.
   uint64_t duplicate_weight = 0;
   const auto add_key = [&](uint64_t block, UndoEntry entry) {
@@ -30,26 +23,31 @@ Task<uint64_t> VolumeState::survey_open_log(uint32_t log_id) {
   };
   UndoPosition cursor;
   for (int pass_count = 0; pass_count < 2 && log->accepts_keys() && !context_.scope.is_stopped();) {
+    if (!log->is_loaded() && log->are_keys_blocked())
+      co_return LogSurvey{log->get_extent_count() * extent_weight, true};
     const uint32_t extent_index = cursor.extent_index;
     const Result<bool> is_finished = co_await log->read_keys(cursor, add_key, context_.get_io_deadline());
     const bool is_awaited =
         absl::IsUnavailable(is_finished.status()) && (services_.sessions.has_excess_loss() || !log->is_loaded());
-    if (!is_finished.ok() && !is_awaited) cursor = {cursor.extent_index + 1};
+    if (!is_finished.ok() && !is_awaited) {
+      if (!log->may_waste_space() && !co_await log->is_key_block_lost(cursor, context_.get_io_deadline())) {
+        survey.may_improve = true;
+        log->set_keys_blocked();
+      }
+      cursor = {cursor.extent_index + 1};
+    }
     if (cursor.extent_index != extent_index) {
-      wasted_weight += extent_weight - std::min(extent_weight, std::exchange(first_weight, 0));
+      survey.wasted_weight += extent_weight - std::min(extent_weight, std::exchange(first_weight, 0));
       duplicate_weight = 0;
     }
     if (is_finished.value_or(false) && ++pass_count == 1) {
       co_await restore_inherited_blocks(shared_from_this());
-      awaited_log_id_ = 0;
-      changed_.notify_all();
       co_await wait_for_last_save();
     }
     co_await context_.scope.sleep_for(is_awaited ? context_.timeouts.expiry_check_interval : Duration());
   }
-  awaited_log_id_ = 0;
-  changed_.notify_all();
-  co_return wasted_weight + std::min(extent_weight, duplicate_weight);
+  survey.wasted_weight += std::min(extent_weight, duplicate_weight);
+  co_return survey;
 }
 
 // No snapshot reads a hidden log without the logs from the last listed one on, so their keys count as its own. One that

@@ -172,8 +172,8 @@ Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBl
     }
     blocks.begin = find_unsaved_block(*log, blocks, skipped_blocks);
     if (blocks.begin == blocks.end) break;
-    if (log->get_id() == awaited_log_id_) {
-      ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_saved_blocks(deadline));
+    if (!log->may_waste_space()) {
+      ECVOL_CO_RETURN_IF_ERROR(co_await log->wait_until_permitted(deadline));
       continue;
     }
     // Afterwards no other write changes the blocks until this one is queued (N4).

@@ -43,6 +43,11 @@ struct SnapshotId {
   uint64_t size = 0;  // Of the volume at the cut.
 };
 
+struct LogSurvey {
+  uint64_t wasted_weight = 0;  // As get_undo_weight() counts.
+  bool may_improve = false;    // That includes unreadable keys which may return.
+};
+
 // What all volumes share.
 struct VolumeServices {
   Context& context;
@@ -117,11 +122,12 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   // Before the first request.
   void load_undo_logs(UndoLogIds ids, const std::map<uint32_t, std::vector<uint32_t>>& extents_by_log);
-  // Makes first writes wait for survey_open_log(), so that they add no duplicate key. Before the first request.
-  void forbid_duplicate_keys() { awaited_log_id_ = undo_logs_.back()->get_id(); }
-  // Restores the saved blocks of the loaded log `log_id`, and returns its wasted weight (get_undo_weight()). No later
-  // key of this term adds to that.
-  Task<uint64_t> survey_open_log(uint32_t log_id);
+  // First writes after a takeover wait for this. They add duplicate keys unless a survey has read all keys.
+  void permit_waste() {
+    if (!undo_logs_.empty()) undo_logs_.back()->permit_waste();
+  }
+  // Restores the saved blocks of the loaded log `log_id`. No later key of this term adds to its wasted weight.
+  Task<LogSurvey> survey_open_log(uint32_t log_id);
   // The extents that the open log has after it has saved `block_count` further blocks, at most.
   Task<Result<uint64_t>> count_log_extents(uint64_t block_count, TimePoint deadline);
   // Drops the logs that are no longer listed.
@@ -330,7 +336,6 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> append_old_blocks(UndoLog& log, std::span<OldBlock> blocks, RequestDeadline deadline);
 
   // volume_log_space.cc.
-  Task<Status> wait_for_saved_blocks(RequestDeadline deadline);
   Task<> restore_inherited_blocks(std::shared_ptr<VolumeState> self);
 
   // volume_snapshot_read.cc.
@@ -404,7 +409,6 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::vector<std::shared_ptr<UndoLog>> dropped_logs_;  // Their extents may still be in use.
   UndoLogIds log_ids_;
   std::shared_ptr<WriteRequest> last_save_;  // The last request of a log in `stream_`.
-  uint32_t awaited_log_id_ = 0;              // Takes no key until all of its saved blocks are known.
   // The newest log's saved blocks get those of the logs from the first of these on, if it is the second.
   std::pair<uint32_t, uint32_t> inherited_log_ids_;
   std::map<uint32_t, MergeEstimate> merge_estimates_;  // By hidden log.
