@@ -83,11 +83,6 @@ Task<> FaultInjector::repair_corruption(SimulatedDisk& disk) {
   };
   co_await wait_until([&] { return std::ranges::none_of(monitor_.get_status().members, can_be_copy_target); },
                       "the end of the rebuild of " + disk.get_name());
-  // A scrub takes the blocks of recent writes from memory.
-  workload_.suspend();
-  co_await wait_until([&] { return monitor_.get_status().freeing_bytes == 0; }, "the end of freeing");
-  co_await wait_until_destaged();
-  workload_.resume();
   co_await complete_scrub();
   // An unused row of the checksum table may keep its garbage, as a part of a valid codeword.
   const bool has_table = cluster_.get_options().format.checksum_table.has_value();

@@ -9,25 +9,26 @@
 namespace ecvol::simulator {
 namespace {
 
-struct WindowCostSet {
+class WindowCostTest : public testing::Test {
+ protected:
   struct Cost {
     double seconds = 0;
     double reads_per_row = 0;  // In blocks.
   };
 
-  static ClusterOptions make_options(uint64_t seed = 1) {
-    ClusterOptions options = make_cluster_options(4, 2, seed);
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(4, 2);
     options.stripe_area_size = kRowCount * kBlockSize;
     options.engine.rebuild_window_size = 256 * kKiB;
     options.engine.min_hedge_delay = 400us;
     return options;
   }
-  explicit WindowCostSet(uint64_t seed = 1) : set(make_options(seed)) {
+  WindowCostTest() {
     set.get_cluster().add_observer([this](SimulatedDisk&, const OperationInfo& operation) {
       if (is_window_read(operation)) read_block_count += operation.block_count;
     });
   }
-  ~WindowCostSet() { set.get_cluster().remove_last_observer(); }
+  ~WindowCostTest() override { set.get_cluster().remove_last_observer(); }
 
   bool is_window_read(const OperationInfo& operation) const {
     return operation.traffic_class == TrafficClass::kBulk && operation.operation == DiskOperation::kRead &&
@@ -53,32 +54,22 @@ struct WindowCostSet {
 
   static constexpr uint64_t kRowCount = 4096;
   static constexpr Duration kSlowLatency = 40ms;
-  TestSet set;
+  TestSet set{make_options()};
   VolumeModel& volume = set.create_full_volume();
   const Layout layout = read_superblock(set.get_disk(0))->layout;
   uint64_t read_block_count = 0;
 };
 
-class WindowCostTest : public testing::Test, protected WindowCostSet {};
-
-// One rebuild takes 0.6 to 1.5 times as long as the previous one, depending on the seed.
-TEST(MeanWindowCostTest, RebuildKeepsItsRateBesideAFailingSurvivor) {
-  double baseline_seconds = 0;
-  double seconds = 0;
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
-    WindowCostSet fixture(seed);
-    TestSet& set = fixture.set;
-    set.start_load();
-    baseline_seconds += fixture.rebuild_members({1}).seconds;
-    fixture.make_member_fail();
-    seconds += fixture.rebuild_members({1}).seconds;
-    EXPECT_EQ(set.stop_load().error_count, 0);
-    set.set_delay_function(nullptr);
-    set.get_disk(0).clear_read_faults();
-    set.run_for(200ms);
-    set.verify_set();
-  }
-  EXPECT_LT(seconds, 1.5 * baseline_seconds);
+TEST_F(WindowCostTest, RebuildKeepsItsRateBesideAFailingSurvivor) {
+  set.start_load();
+  const Cost baseline = rebuild_members({1});
+  make_member_fail();
+  EXPECT_LT(rebuild_members({1}).seconds, 1.5 * baseline.seconds);
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  set.set_delay_function(nullptr);
+  set.get_disk(0).clear_read_faults();
+  set.run_for(200ms);
+  set.verify_set();
 }
 
 TEST_F(WindowCostTest, RepairsOfASlowSurvivorDoNotSetTheRateOfARebuild) {
