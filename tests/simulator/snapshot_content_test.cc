@@ -61,6 +61,22 @@ TEST_P(TransientDamageTest, DelaysTheWriteUntilTheBlockReturns) {
   set.verify_set();
 }
 
+TEST(SnapshotContentTest, HungSectorsFailTheWriteInTimeAndKeepTheBlocks) {
+  SnapshotSet set;
+  set.create_snapshot(set.volume, "s");
+  const Home home = set.find_home(set.volume, 0);
+  for (uint32_t index = 0; index < 3; ++index)
+    set.get_disk((home.member_index + index) % 6).add_read_fault(home.disk_block, 2, {ReadFault::Kind::kTimeout});
+  const SnapshotSet::PendingStatus write = set.start_write(set.volume, 0, 8);
+  set.run_for(set.get_cluster().get_reply_bound());
+  ASSERT_TRUE(write->has_value());
+  EXPECT_EQ(write->value().code(), ErrorCode::kUnavailable);
+  set.clear_read_faults();
+  set.run_for(5s);
+  set.wait_for_state(SetState::kHealthy);
+  set.verify_volumes();
+}
+
 TEST(SnapshotContentTest, BadBlockThatHasAKeyFailsNoWrite) {
   SnapshotSet set;
   set.create_snapshot(set.volume, "s");
