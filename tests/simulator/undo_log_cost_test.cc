@@ -44,6 +44,12 @@ class LargeLogSet : public TestSet {
   }
 };
 
+Task<Status> call_later(Duration delay, std::function<void()> function) {
+  co_await sleep_for(delay);
+  function();
+  co_return Status{};
+}
+
 // With 170 trimmed extents, their copies and 86 key blocks fill the log's first extent exactly.
 class TakeoverSearchTest : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(TrimmedExtents, TakeoverSearchTest, testing::Values(127, 128, 150, 169, 170));
@@ -111,6 +117,26 @@ TEST(UndoLogScanTest, IndexStaysWhileThoseOfTheLaterLogsAreLoaded) {
   set.set_delay_function(nullptr);
 }
 
+TEST(UndoLogScanTest, RollbackOfATrimWritesNoBlockThatIsZeroAlready) {
+  constexpr uint64_t kExtentCount = 16;
+  LargeLogSet set(kExtentCount);
+  set.take_snapshot("s");
+  set.trim_extents(0, kExtentCount);
+  set.wait_until([](const SetStatus& status) { return status.freeing_bytes == 0; });
+  uint64_t journaled_block_count = 0;
+  set.set_delay_function([&](const OperationInfo& info) {
+    if (set.is_data_record_write(info)) journaled_block_count += info.block_count;
+    return Duration();
+  });
+  while (set.call(set.get_controller().roll_back_volumes("s", {"db"})).value() != 0) {
+  }
+  set.set_delay_function(nullptr);
+  EXPECT_LT(journaled_block_count, kExtentCount * LargeLogSet::kExtentBlockCount / 4);
+  set.take_snapshot("after");
+  for (uint64_t block = 0; block < kExtentCount * LargeLogSet::kExtentBlockCount; block += 64)
+    ASSERT_EQ(set.read_first_byte("after", block), block % LargeLogSet::kExtentBlockCount == 0 ? 1 : 0) << block;
+}
+
 // Each trim has one part, and holds its old content in memory.
 TEST(TrimSaveTest, LaneCopiesABoundedNumberOfPartsAtOnce) {
   constexpr uint64_t kTrimCount = 64;
@@ -129,12 +155,7 @@ TEST(TrimSaveTest, LaneCopiesABoundedNumberOfPartsAtOnce) {
   const std::shared_ptr<Volume> handle = set.call(set.get_controller().open_volume("db")).value();
   size_t early_count = 0;
   std::vector<Task<Status>> tasks;
-  const auto count_reads = [&]() -> Task<Status> {
-    co_await sleep_for(kReadDelay / 2);
-    early_count = read_extents.size();
-    co_return Status{};
-  };
-  tasks.push_back(count_reads());
+  tasks.push_back(call_later(kReadDelay / 2, [&] { early_count = read_extents.size(); }));
   for (uint64_t index = 0; index < kTrimCount; ++index)
     tasks.push_back(handle->write_zeroes(index * kExtentSize, kExtentSize));
   set.require_ok(set.call(run_all_checked(std::move(tasks))));
@@ -152,13 +173,8 @@ TEST(TrimSaveTest, CancelledTrimStopsAfterItsPartAndChangesNothing) {
   set.wait_until_destaged();
   set.delay_reads(kReadDelay);
   const std::shared_ptr<Volume> handle = set.call(set.get_controller().open_volume("db")).value();
-  const auto cancel_trims = [&]() -> Task<Status> {
-    co_await sleep_for(3 * kReadDelay);
-    handle->cancel_trims();
-    co_return Status{};
-  };
   std::vector<Task<Status>> tasks;
-  tasks.push_back(cancel_trims());
+  tasks.push_back(call_later(3 * kReadDelay, [&] { handle->cancel_trims(); }));
   tasks.push_back(handle->write_zeroes(0, handle->get_size()));
   const TimePoint start_time = set.get_scheduler().get_time();
   EXPECT_EQ(set.call(run_all_checked(std::move(tasks))).code(), ErrorCode::kAborted);

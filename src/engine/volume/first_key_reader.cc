@@ -2,18 +2,19 @@
 
 namespace ecvol {
 
-Task<Status> FirstKeyReader::read_keys(UndoLog::KeyConsumer consumer, RequestDeadline deadline) {
+Task<Result<bool>> FirstKeyReader::read_keys(UndoLog::KeyConsumer consumer, RequestDeadline deadline) {
   const auto filter_key = [&](uint64_t block, UndoEntry entry) {
     if (found_blocks_.insert_block(block)) consumer(block, entry);
   };
   // The key blocks may all be in the cache.
   co_await yield_execution();
   const Result<bool> is_log_finished = co_await logs_.at(log_index_)->read_keys(cursor_, filter_key, deadline);
-  if (is_log_finished.value_or(false)) {
+  if (!is_log_finished.ok()) co_return is_log_finished.status();
+  if (*is_log_finished) {
     ++log_index_;
     cursor_ = {};
   }
-  co_return is_log_finished.status();
+  co_return is_finished();
 }
 
 // The slot of a key depends on all earlier keys of its extent.

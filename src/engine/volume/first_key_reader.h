@@ -14,9 +14,9 @@ class FirstKeyReader {
 
   const std::vector<std::shared_ptr<UndoLog>>& get_logs() const { return logs_; }
   bool is_finished() const { return log_index_ == logs_.size(); }
-  // Passes some further keys to `consumer`, in the order of the logs. After an error, the next call continues at the
-  // unreadable key.
-  Task<Status> read_keys(UndoLog::KeyConsumer consumer, RequestDeadline deadline);
+  // Passes some further keys to `consumer`, in the order of the logs, and returns is_finished(). After an error, the
+  // next call continues at the unreadable key.
+  Task<Result<bool>> read_keys(UndoLog::KeyConsumer consumer, RequestDeadline deadline);
   // After kDataLoss: skips the rest of the extent and returns true if the unreadable key block can never return.
   Task<bool> try_skip_lost_keys(RequestDeadline deadline);
 

@@ -93,8 +93,9 @@ Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64
   const auto pin = pin_extents();
   // An error matters only if the block is a key block.
   const Status status = co_await services_.lane.read_blocks(addresses, store_block, deadline);
-  for (uint64_t block_count = 0; const Block& block : blocks) {
-    if (++block_count % kMinScanKeyBlockCount == 1 && block_count != 1) co_await yield_execution();
+  for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
+    if (block_index != 0 && block_index % kMinScanKeyBlockCount == 0) co_await yield_execution();
+    const Block& block = blocks[block_index];
     if (!block) co_return absl::IsDataLoss(status) ? make_damage_error() : status;
     const std::optional<KeyBlock> keys = KeyBlock::decode_block(get_key_block_id(cursor), block);
     const size_t first_key = cursor.key_count % kUndoKeysPerBlock;
@@ -144,24 +145,26 @@ Task<bool> UndoLog::is_key_block_lost(UndoPosition cursor, RequestDeadline deadl
   co_return co_await services_.lane.is_block_discarded(addresses.front());
 }
 
-Task<Status> UndoLog::repeat_step(absl::FunctionRef<Task<Result<bool>>()> step) {
+Task<Result<bool>> UndoLog::retry_during_outage(absl::FunctionRef<Task<Result<bool>>()> step) {
   while (true) {
-    const Result<bool> is_finished = co_await step();
-    if (is_finished.value_or(false)) co_return Status{};
-    const bool is_outage = absl::IsUnavailable(is_finished.status()) && services_.sessions.has_excess_loss();
-    if (!is_finished.ok() && !is_outage) co_return is_finished.status();
-    if (!co_await context_.scope.sleep_for(is_outage ? context_.timeouts.expiry_check_interval : Duration()))
+    Result<bool> result = co_await step();
+    if (!absl::IsUnavailable(result.status()) || !services_.sessions.has_excess_loss()) co_return result;
+    if (!co_await context_.scope.sleep_for(context_.timeouts.expiry_check_interval))
       co_return context_.make_wait_error("the keys of a snapshot");
   }
 }
 
 Task<Status> UndoLog::load_extent(UndoPosition& cursor, KeyBlock* last_block, uint64_t max_key_block_count) {
   const auto insert_block = [this](uint64_t block, UndoEntry) { restore_saved_block(block); };
-  const auto scan_some_keys = [&]() -> Task<Result<bool>> {
-    if (cursor.get_key_block_index() >= max_key_block_count) co_return true;
-    co_return co_await scan_keys(cursor, std::nullopt, insert_block, context_.get_io_deadline(), last_block);
+  const auto scan_some_keys = [&] {
+    return scan_keys(cursor, std::nullopt, insert_block, context_.get_io_deadline(), last_block);
   };
-  co_return co_await repeat_step(scan_some_keys);
+  while (cursor.get_key_block_index() < max_key_block_count) {
+    const Result<bool> is_finished = co_await retry_during_outage(scan_some_keys);
+    if (is_finished.value_or(true)) co_return is_finished.status();
+    if (!co_await context_.scope.sleep_for(Duration())) co_return context_.make_wait_error("the keys of a snapshot");
+  }
+  co_return Status{};
 }
 
 Task<Result<uint64_t>> UndoLog::find_unused_block(uint64_t begin, uint64_t end,
@@ -227,7 +230,8 @@ Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
     Status status = co_await load_extent(cursor, &head_block_, kMaxHeadScanKeyBlockCount);
     const bool is_searched = status.ok() && cursor.key_count >= kMaxHeadScanKeyBlockCount * kUndoKeysPerBlock &&
                              head_block_.get_key_count() == 0;
-    if (is_searched) status = co_await repeat_step([&] { return search_extent_end(cursor, head_block_); });
+    if (is_searched)
+      status = (co_await retry_during_outage([&] { return search_extent_end(cursor, head_block_); })).status();
     if (!status.ok() && !may_waste_space_ && !co_await is_key_block_lost(cursor, context_.get_io_deadline())) {
       set_keys_blocked();
       if (!co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval)) co_return;

@@ -110,8 +110,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // Returns whether the extent has no further key. `last_block` gets the last block with a key.
   Task<Result<bool>> scan_keys(UndoPosition& cursor, std::optional<uint64_t> key_count, KeyConsumer consumer,
                                RequestDeadline deadline, KeyBlock* last_block = nullptr);
-  // Repeats `step` until it returns true, or an error outside an outage.
-  Task<Status> repeat_step(absl::FunctionRef<Task<Result<bool>>()> step);
+  Task<Result<bool>> retry_during_outage(absl::FunctionRef<Task<Result<bool>>()> step);
   // Adds the keys of the cursor's extent to `saved_blocks_`, until its end or until `max_key_block_count`.
   Task<Status> load_extent(UndoPosition& cursor, KeyBlock* last_block, uint64_t max_key_block_count = UINT64_MAX);
   // Moves `cursor`, which is at the start of a key block, behind the last key of its extent in a few reads.

@@ -49,10 +49,7 @@ Task<> VolumeState::update_lost_blocks(std::shared_ptr<UndoLog> log, absl::btree
       blocks.erase(block);
     }
   };
-  const auto read_first_keys = [&]() -> Task<Result<bool>> {
-    ECVOL_CO_RETURN_IF_ERROR(co_await reader.read_keys(apply_key, context_.get_io_deadline()));
-    co_return reader.is_finished();
-  };
+  const auto read_first_keys = [&] { return reader.read_keys(apply_key, context_.get_io_deadline()); };
   co_await scan_log(*log, read_first_keys);
 }
 

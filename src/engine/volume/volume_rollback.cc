@@ -65,7 +65,7 @@ Task<Status> VolumeState::read_rollback_keys(Rollback& rollback, bool skips_lost
     is_restored ? rollback.pending_keys.push_back({block, entry})
                 : reader.get_logs().back()->restore_saved_block(block);
   };
-  const Status status = co_await reader.read_keys(add_key, context_.get_io_deadline());
+  const Status status = (co_await reader.read_keys(add_key, context_.get_io_deadline())).status();
   if (rollback.saved_keys.is_finished()) rollback.saved_keys = {};
   // update_rollback() tells whether the snapshot is gone, or only a merged log.
   if (absl::IsNotFound(status)) co_return Status{};
@@ -132,7 +132,6 @@ Task<Status> VolumeState::restore_range(std::span<const OldBlock> blocks) {
 }
 
 Task<Result<uint64_t>> VolumeState::restore_blocks(uint32_t log_id, bool accepts_data_loss, TimePoint end_time) {
-  const uint64_t max_count = std::min<uint64_t>(kMaxRestoreRangeBlockCount, context_.layout.max_request_block_count);
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_all_keys());
   if (!rollback_) rollback_ = std::make_shared<Rollback>();
   Rollback& rollback = *rollback_;
@@ -152,11 +151,18 @@ Task<Result<uint64_t>> VolumeState::restore_blocks(uint32_t log_id, bool accepts
           "--accept-data-loss leaves a later content in the blocks of these keys",
           get_message(status)));
     }
-    const Result<std::vector<OldBlock>> blocks = co_await read_restored_blocks(rollback, accepts_data_loss);
+    Result<std::vector<OldBlock>> blocks = co_await read_restored_blocks(rollback, accepts_data_loss);
     if (!blocks.ok()) co_return blocks.status();
+    const size_t key_count = blocks->size();
+    // A trim leaves keys for the blocks that were zero already.
+    std::erase_if(*blocks,
+                  [this](const OldBlock& block) { return !block.content && is_block_known_zero(block.key.block); });
     std::vector<Task<Status>> ranges;
     for (size_t begin = 0, end = 1; end <= blocks->size(); ++end) {
       const OldBlock& last = (*blocks)[end - 1];
+      // Large zero writes run one at a time.
+      const uint64_t max_count = std::min<uint64_t>(last.content ? kMaxRestoreRangeBlockCount : kRestoreBatchBlockCount,
+                                                    context_.layout.max_request_block_count);
       if (end < blocks->size() && end - begin < max_count && (*blocks)[end].key.block == last.key.block + 1 &&
           !(*blocks)[end].content == !last.content) {
         continue;
@@ -165,8 +171,9 @@ Task<Result<uint64_t>> VolumeState::restore_blocks(uint32_t log_id, bool accepts
       begin = end;
     }
     ECVOL_CO_RETURN_IF_ERROR(co_await run_all_checked(std::move(ranges)));
-    rollback.pending_keys.erase(rollback.pending_keys.begin(), rollback.pending_keys.begin() + std::ssize(*blocks));
-    rollback.restored_count += blocks->size();
+    rollback.pending_keys.erase(rollback.pending_keys.begin(),
+                                rollback.pending_keys.begin() + static_cast<ptrdiff_t>(key_count));
+    rollback.restored_count += key_count;
   }
   // A journal record that is lost after the end would leave mixed content (J13). A damaged row is not awaited.
   const auto is_row_awaited = [](uint64_t) { return false; };

@@ -224,14 +224,15 @@ Task<Status> VolumeState::append_old_blocks(UndoLog& log, std::span<OldBlock> bl
   co_return Status{};
 }
 
+bool VolumeState::is_block_known_zero(uint64_t block) const {
+  const auto [address, template_address] = extent_map_.find_block(block);
+  return !template_address && (!address || lane_.is_block_known_zero(*address));
+}
+
 Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uint64_t> blocks,
                                                                  RequestDeadline deadline) {
   std::vector<OldBlock> old_blocks;
-  const auto is_known_zero = [this](uint64_t block) {
-    const auto [address, template_address] = extent_map_.find_block(block);
-    return address && !template_address && lane_.is_block_known_zero(*address);
-  };
-  if (std::ranges::all_of(blocks, is_known_zero)) {
+  if (std::ranges::all_of(blocks, [this](uint64_t block) { return is_block_known_zero(block); })) {
     for (const uint64_t block : blocks) old_blocks.push_back({{block, UndoKind::kZero}, {}});
     // A trim of a large range must not occupy the thread.
     if (blocks.size() == kSavePartBlockCount) co_await yield_execution();

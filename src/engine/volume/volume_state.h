@@ -323,6 +323,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> save_old_blocks(WriteEntries::iterator entry, VolumeBlockRange skipped_blocks, RequestDeadline deadline);
   // Also waits until a checkpoint has proved the keys.
   Task<Status> save_trimmed_blocks(WriteEntries::iterator entry, RequestDeadline deadline);
+  // False if only a read can tell.
+  bool is_block_known_zero(uint64_t block) const;
   // `blocks` ascend.
   Task<Result<std::vector<OldBlock>>> read_old_blocks(std::vector<uint64_t> blocks, RequestDeadline deadline);
   Task<Result<OldBlock>> read_old_block(uint64_t block, RequestDeadline deadline);
