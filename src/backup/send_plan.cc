@@ -96,6 +96,7 @@ SendVolume parse_send_volume(const Json& volume) {
                     .size = volume.at("size_bytes"),
                     .is_empty = volume.at("allocated_bytes") == 0 && volume.at("template").is_null(),
                     .is_read_only = volume.at("is_read_only"),
+                    .is_received = volume.value("is_received", false),
                     .is_backup = volume.value("is_backup", false),
                     .stage = parse_send_stage(volume.value("send_stage", "")),
                     .listen_address = volume.at("listen_address")};
@@ -177,6 +178,11 @@ Result<SendPlan> plan_send(const SendVolume& source, const SendVolume& target, c
   } else {
     return make_other_data_error(target, request, "has data, and no snapshot in common with the source");
   }
+  // A target that is unchanged since it has received a copy has no other writer. 5.0.0 did not mark those.
+  const bool has_clients = request.force || is_half_received || (plan.reference && plan.reference->origin.empty());
+  plan.keeps_reservation = has_clients && !request.is_backup && !target.is_received &&
+                           std::ranges::any_of(target.snapshots, &ListedSnapshot::is_ready);
+  plan.may_omit_snapshot = plan.keeps_reservation && !snapshot->origin.empty();
   resume_progress(target, plan);
   return plan;
 }

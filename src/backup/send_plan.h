@@ -64,6 +64,7 @@ struct SendVolume {
   std::vector<ListedSnapshot> snapshots{};  // Oldest first.
   bool is_empty = false;                    // It has no extent and no template.
   bool is_read_only = false;
+  bool is_received = false;  // Only sends have written it since the last one.
   bool is_backup = false;
   SendStage stage = SendStage::kNone;
   SendProgress progress{};
@@ -93,9 +94,12 @@ struct SendPlan {
   // source's. No `reference` stands for zeros.
   std::optional<ListedSnapshot> reference{};
   ListedSnapshot accepted_snapshot{};
+  // Clients write the target, so its snapshots keep the space that they have reserved, and a new one needs as much.
+  bool keeps_reservation = false;
   bool creates_snapshot = false;
-  bool replaces_entry = false;  // The name of the new snapshot is that of an equal entry without content.
-  SendProgress progress{};      // Where the send starts.
+  bool may_omit_snapshot = false;  // It is a restore, which needs none if the target has no space for it.
+  bool replaces_entry = false;     // The name of the new snapshot is that of an equal entry without content.
+  SendProgress progress{};         // Where the send starts.
   bool is_resumed = false;
 };
 

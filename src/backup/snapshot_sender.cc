@@ -73,6 +73,7 @@ class SnapshotSender {
 
  private:
   const char* get_received_value() const {
+    if (plan_.keeps_reservation) return "";
     if (options_.is_backup || target_volume_.is_backup) return kReceivedBackupValue;
     return plan_.snapshot.origin.empty() ? kReceivedCopyValue : kReceivedRestoreValue;
   }
@@ -336,6 +337,19 @@ class SnapshotSender {
     return copied.count() * kBlockSize + (keyed & ~copied).count() * kKeySize;
   }
 
+  // What a new snapshot reserves in a volume that clients write: a key for each block, and a copy of all data.
+  Result<uint64_t> compute_snapshot_size() const {
+    if (!plan_.keeps_reservation || !plan_.creates_snapshot || plan_.may_omit_snapshot) return 0;
+    uint64_t size = get_end() / kBlockSize * kKeySize;
+    ECVOL_RETURN_IF_ERROR(process_windows(0, [&](ByteRange window) -> Status {
+      const Result<BlockMask> mask = source_reader_->content.read_mask(window, check_availability_);
+      ECVOL_RETURN_IF_ERROR(mask.status());
+      size += mask->count() * kBlockSize;
+      return {};
+    }));
+    return size;
+  }
+
   // Returns the bytes that are missing.
   Result<uint64_t> request_space(uint64_t saved_size) const {
     Json arguments = claim_;
@@ -352,14 +366,16 @@ class SnapshotSender {
       total_size += size.value_or(0);
       return size.status();
     };
-    uint64_t max_size = 0;
+    const Result<uint64_t> snapshot_size = compute_snapshot_size();
+    ECVOL_RETURN_IF_ERROR(snapshot_size.status());
+    uint64_t max_size = *snapshot_size;
     ECVOL_RETURN_IF_ERROR(
         process_windows(0, [&](ByteRange window) { return add_saved_size(window, false, max_size); }));
     Result<uint64_t> missing_size = request_space(max_size);
     if (!missing_size.ok() || *missing_size == 0) return missing_size.status();
     ECVOL_RETURN_IF_ERROR(
         run_step([&](ByteRange window) { return add_saved_size(window, true, progress_.saved_size); }));
-    missing_size = request_space(progress_.saved_size);
+    missing_size = request_space(*snapshot_size + progress_.saved_size);
     if (!missing_size.ok() || *missing_size == 0) return missing_size.status();
     if (options_.missing_bytes != nullptr) *options_.missing_bytes = *missing_size;
     return make_error(ErrorCode::kResourceExhausted,
@@ -373,10 +389,24 @@ class SnapshotSender {
     return absl::IsNotFound(status) ? Status() : status;
   }
 
+  // Finds a full list of snapshots before the first write. A volume that is not marked yet would be refused for space
+  // that it will not need.
+  Status check_snapshot_creation() const {
+    if (!plan_.creates_snapshot || plan_.may_omit_snapshot || target_volume_.stage == SendStage::kCopying ||
+        !(target_volume_.is_received || plan_.keeps_reservation))
+      return {};
+    const Json arguments = {{"name", plan_.replaces_entry ? kPendingSnapshotName : request_.copy_name},
+                            {"volumes", target_volume_.identity}};
+    Status status = target_.admin.send_request("snapshot/check", arguments).status();
+    if (absl::IsResourceExhausted(status) && options_.missing_bytes != nullptr) *options_.missing_bytes = 0;
+    return status;
+  }
+
   Status prepare_copy() {
     ECVOL_RETURN_IF_ERROR(delete_target_snapshot(kPendingSnapshotName));
     progress_.pending.clear();
     ECVOL_RETURN_IF_ERROR(reserve_space());
+    ECVOL_RETURN_IF_ERROR(check_snapshot_creation());
     if (target_volume_.size < plan_.snapshot.size) {
       ECVOL_RETURN_IF_ERROR(target_.admin.resize_volume(target_volume_.identity, plan_.snapshot.size));
       target_volume_.size = plan_.snapshot.size;
@@ -442,13 +472,20 @@ class SnapshotSender {
     return store_progress(SendStage::kVerifying);
   }
 
+  // Returns `refusal` unless the send can end without the snapshot.
+  Status omit_snapshot(const Status& refusal) {
+    if (!absl::IsResourceExhausted(refusal) || !plan_.may_omit_snapshot) return refusal;
+    report_.is_snapshot_omitted = true;
+    return {};
+  }
+
   Status create_pending_snapshot() {
     const ListedSnapshot* const stored = target_volume_.find_snapshot(&ListedSnapshot::id, progress_.pending);
     if (stored != nullptr && stored->is_ready()) return {};
     ECVOL_RETURN_IF_ERROR(delete_target_snapshot(kPendingSnapshotName));
     const Result<Json> snapshots = target_.admin.send_request(
         "snapshot/create", {{"name", kPendingSnapshotName}, {"volumes", target_volume_.identity}});
-    ECVOL_RETURN_IF_ERROR(snapshots.status());
+    if (!snapshots.ok()) return omit_snapshot(snapshots.status());
     progress_.pending = snapshots->at(0).at("id");
     return store_progress(SendStage::kVerifying);
   }
@@ -486,16 +523,18 @@ class SnapshotSender {
   Status finish_send() {
     for (const ByteRange range : lost_ranges_) report_.lost_bytes += range.length;
     report_.lost_ranges = format_lost_ranges();
-    if (!plan_.creates_snapshot || !lost_ranges_.empty()) {
-      ECVOL_RETURN_IF_ERROR(delete_target_snapshot(kPendingSnapshotName));
-      return send_claim_request("snapshot/abandon-send");
+    if (plan_.creates_snapshot && lost_ranges_.empty() && !report_.is_snapshot_omitted) {
+      if (plan_.replaces_entry) ECVOL_RETURN_IF_ERROR(delete_target_snapshot(request_.copy_name));
+      Status status = send_claim_request("snapshot/finish-send", {{"id", progress_.pending},
+                                                                  {"name", request_.copy_name},
+                                                                  {"origin", plan_.snapshot.id},
+                                                                  {"creator", options_.creator},
+                                                                  {"size_bytes", plan_.snapshot.size}});
+      if (status.ok()) return status;
+      ECVOL_RETURN_IF_ERROR(omit_snapshot(status));
     }
-    if (plan_.replaces_entry) ECVOL_RETURN_IF_ERROR(delete_target_snapshot(request_.copy_name));
-    return send_claim_request("snapshot/finish-send", {{"id", progress_.pending},
-                                                       {"name", request_.copy_name},
-                                                       {"origin", plan_.snapshot.id},
-                                                       {"creator", options_.creator},
-                                                       {"size_bytes", plan_.snapshot.size}});
+    ECVOL_RETURN_IF_ERROR(delete_target_snapshot(kPendingSnapshotName));
+    return send_claim_request("snapshot/abandon-send");
   }
 
   Status verify_present_copy() {

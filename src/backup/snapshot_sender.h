@@ -46,12 +46,13 @@ struct SendReport {
   uint64_t copied_bytes = 0;    // By this call, without ranges of zeros.
   uint64_t verified_bytes = 0;  // By this call.
   bool is_resumed = false;
-  bool was_present = false;   // The target had the snapshot, and needed no write.
-  uint64_t lost_bytes = 0;    // Replaced by zeros.
-  std::string lost_ranges{};  // The first of them, for a message.
+  bool was_present = false;          // The target had the snapshot, and needed no write.
+  uint64_t lost_bytes = 0;           // Replaced by zeros.
+  bool is_snapshot_omitted = false;  // The restored volume had no space for it.
+  std::string lost_ranges{};         // The first of them, for a message.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SendReport, base_name, copied_bytes, verified_bytes, is_resumed, was_present,
-                                   lost_bytes, lost_ranges)
+                                   lost_bytes, lost_ranges, is_snapshot_omitted)
 
 // Success means that the target has a verified copy, and unless `is_backup`, that its volume equals the snapshot.
 // Fails with kDataLoss if the snapshot has bad blocks, with kResourceExhausted before any write if the target lacks

@@ -98,10 +98,11 @@ std::string format_send_report(const std::string& name, const SendReport& report
     return fmt::format("Sent {} with zeros for its {} of bad blocks at {}. The target has got no snapshot.", name,
                        format_size(report.lost_bytes), report.lost_ranges);
   }
-  return fmt::format("Sent {} {}{}: copied {} and verified {}.", name,
+  return fmt::format("Sent {} {}{}: copied {} and verified {}.{}", name,
                      report.base_name.empty() ? "in full" : "as the changes since " + report.base_name,
                      report.is_resumed ? ", after an interruption" : "", format_size(report.copied_bytes),
-                     format_size(report.verified_bytes));
+                     format_size(report.verified_bytes),
+                     report.is_snapshot_omitted ? " The target had no space for the snapshot, and has got none." : "");
 }
 
 Status run_send_command(CommandContext& context, TransferOptions& options, const Json& arguments) {

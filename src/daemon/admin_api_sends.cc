@@ -117,7 +117,7 @@ Task<Result<VolumeInfo>> get_claimed_volume(Controller& controller, SendClaim cl
 
 Task<Status> record_send(ExportProvider& provider, SendClaim claim, SendStage stage, std::string received,
                          std::string progress) {
-  ECVOL_CO_RETURN_IF_ERROR(check_received_value(received));
+  if (!received.empty()) ECVOL_CO_RETURN_IF_ERROR(check_received_value(received));
   if (stage == SendStage::kNone || stage == SendStage::kUnknown)
     co_return absl::InvalidArgumentError("argument 'stage' must be checking, copying or verifying");
   if (progress.size() > kMaxSendProgressSize)
@@ -126,7 +126,7 @@ Task<Status> record_send(ExportProvider& provider, SendClaim claim, SendStage st
     ECVOL_RETURN_IF_ERROR(check_claim(volume, claim.token));
     if (stage == SendStage::kChecking && get_send_stage(volume.attributes) != SendStage::kChecking)
       return absl::InvalidArgumentError("a send that has begun to copy cannot return to the stage checking");
-    if (stage != SendStage::kChecking) volume.attributes[kReceivedAttribute] = received;
+    if (stage != SendStage::kChecking && !received.empty()) volume.attributes[kReceivedAttribute] = received;
     volume.attributes[kSendStageAttribute] = get_send_stage_name(stage);
     volume.attributes[kSendProgressAttribute] = progress;
     return Status();
@@ -142,24 +142,15 @@ Task<Result<uint64_t>> reserve_send(Controller& controller, SendClaim claim, uin
 // Without a token, it ends any claim.
 Task<Status> end_send(ExportProvider& provider, SendClaim claim) {
   Controller& controller = provider.get_controller();
-  bool has_own_snapshot = false;
   ECVOL_CO_RETURN_IF_ERROR(co_await controller.update_volume_attributes(claim.volume, [&](VolumeInfo& volume) {
     if (!claim.token.empty()) ECVOL_RETURN_IF_ERROR(check_claim(volume, claim.token));
     if (get_send_stage(volume.attributes) == SendStage::kNone)
       return make_error(ErrorCode::kFailedPrecondition, "volume {} has no unfinished send", volume.name);
     erase_send_claim(volume.attributes);
-    has_own_snapshot =
-        !is_backup_volume(volume) && std::ranges::any_of(volume.snapshots, [](const SnapshotInfo& entry) {
-          return entry.origin == 0 && !entry.is_bookmark && !entry.is_expired;
-        });
     return Status();
   }));
   ECVOL_CO_RETURN_IF_ERROR(co_await controller.release_send_space(claim.volume));
-  const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(claim.volume);
-  ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  // A volume that was in use before gets the space of its snapshots back now. Otherwise its first write tries that.
-  if (has_own_snapshot) (co_await (*volume)->erase_send_state()).IgnoreError();
-  co_return Status();
+  co_return (co_await provider.load_volume(claim.volume)).status();
 }
 
 Task<Status> finish_send(ExportProvider& provider, SendClaim claim, std::string id, std::string origin_text,

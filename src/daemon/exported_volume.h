@@ -96,7 +96,6 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   // Precedes the first write of each such client. It ends a send that has changed nothing yet, and makes a received
   // volume an ordinary one, whose snapshots reserve space.
   Task<Status> admit_first_write();
-  Task<Status> erase_send_state();
 
  private:
   using NameHolder = std::pair<std::string, std::string>;  // The volume's name and the client's.
@@ -110,6 +109,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static Task<> store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
                                   std::shared_ptr<Volume> handle, std::shared_ptr<HolderUpdate> update);
   bool has_send_state() const;
+  Task<Status> erase_send_state();
   // Runs on the control executor.
   Task<Status> reload_info();
   // These require the mutex.

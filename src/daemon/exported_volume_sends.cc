@@ -82,9 +82,10 @@ Task<Status> ExportedVolume::admit_first_write() {
     co_return co_await erase_send_state();
   }
   if (!has_logged_send_refusal_.exchange(true)) {
-    services_.record_event(
-        {EventSeverity::kWarning, "write_refused",
-         fmt::format("volume {}: refused the first write after a send: {}", info->name, get_message(status))});
+    services_.record_event({EventSeverity::kWarning, "write_refused",
+                            fmt::format("volume {}: refused the first write after a send, because the set has no space "
+                                        "to keep its snapshots beside the writes; delete them, or free space",
+                                        info->name)});
   }
   co_return status;
 }

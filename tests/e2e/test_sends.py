@@ -1,5 +1,6 @@
 """What one send may overwrite, what its target serves meanwhile, and what its success means."""
 
+import itertools
 import signal
 
 import nbd
@@ -213,6 +214,44 @@ def test_restore_works_into_a_well_filled_set(cluster, vault):
     write_random(f"{cluster.uri}/restored", 0, SIZE // 2, content)
     check_export(f"{cluster.uri}/restored", content)
     assert "restored_snapshot_released" in list_event_types(cluster)
+
+
+@pytest.mark.parametrize("reserve, free_size", [("auto", 4 * MIB), (0, 12 * MIB)])
+def test_restore_leaves_a_volume_with_its_own_snapshot_writable(cluster, vault, reserve, free_size):
+    uri, content = create_filled_volume(cluster, "db", SIZE)
+    cluster.run_admin("volume", "set", "db", "--snapshot-reserve", reserve)
+    name, later_content = back_up_volume(cluster, vault)["name"], bytearray(content)
+    write_random(uri, 0, SIZE // 2, later_content)
+    back_up_volume(cluster, vault)
+    cluster.run_admin("snapshot", "create", "before", "db")
+    leave_free_space(cluster, free_size)
+    assert send_snapshot(vault, cluster, name, "--force")["is_snapshot_omitted"]
+    write_random(uri, 0, BLOCK_SIZE, content)
+    check_export(uri, content)
+    check_export(f"{uri}/before", later_content)
+
+
+def test_copy_into_a_volume_with_clients_has_the_space_of_its_snapshot_first(cluster, vault):
+    _, content = create_filled_volume(cluster, "db", SIZE)
+    cluster.run_admin("snapshot", "create", "first", "db")
+    target_uri, target_content = create_filled_volume(vault, "db", SIZE)
+    vault.run_admin("snapshot", "create", "before", "db")
+    leave_free_space(vault, 4 * MIB)
+    assert "no space" in get_send_error(cluster, vault, "db/first", "--force")
+    check_export(target_uri, target_content)
+    vault.run_admin("volume", "delete", "filler")
+    send_snapshot(cluster, vault, "db/first", "--force")
+    leave_free_space(vault, 0)
+    write_random(target_uri, 0, SIZE, bytearray(SIZE))
+    check_export(f"{target_uri}/first", content)
+
+
+def test_full_snapshot_list_refuses_a_send_before_its_first_write(cluster, vault, contents):
+    for index in itertools.count():
+        if vault.run_admin("snapshot", "create", f"hourly{index}", "db", expected_status=None).returncode != 0:
+            break
+    assert "limit" in get_send_error(cluster, vault, "db/second")
+    check_export(f"{vault.uri}/db", contents[0])
 
 
 def test_write_to_a_full_vault_expires_no_backup(cluster, vault):

@@ -45,7 +45,7 @@ std::vector<SendVolume> list_targets() {
       add_variants([&](SendVolume& target) { target.snapshots.push_back(make_copy(name, state)); }, count);
   }
   add_variants([](SendVolume& target) { target.is_empty = true; }, targets.size());
-  add_variants([](SendVolume& target) { target.is_backup = true; }, targets.size());
+  add_variants([](SendVolume& target) { target.is_backup = target.is_received = true; }, targets.size());
   std::vector<SendProgress> records;
   for (const char* source : {"source", "other"}) {
     for (const char* origin : {"source-old", "source-new"}) {
@@ -113,6 +113,9 @@ void check_plan(const SendVolume& source, const SendVolume& target, const SendRe
   if (plan->reference && !plan->reference->is_ready())
     ASSERT_TRUE(source.find_snapshot(&ListedSnapshot::id, plan->reference->origin)->is_ready());
   ASSERT_TRUE(plan->accepted_snapshot.is_ready());
+  // A backup's volume never needs the space of one that clients write, and the copy of an original gets its snapshot.
+  ASSERT_FALSE(plan->keeps_reservation && (request.is_backup || target.is_received));
+  ASSERT_FALSE(plan->may_omit_snapshot);
 }
 
 TEST(SendPlanTest, EveryStateKeepsTheRules) {
