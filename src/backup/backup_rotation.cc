@@ -77,6 +77,12 @@ std::string format_volume_ids(const VolumeRuns& runs) {
   return absl::StrJoin(ids, ",");
 }
 
+// After a semicolon, a controller advises deleting snapshots, which in the target's set are backups.
+Status replace_space_advice(const Status& error) {
+  const std::string message = get_message(error);
+  return make_error(error.code(), "{}; make room there, or lower --keep", message.substr(0, message.find(';')));
+}
+
 // The extents of deleted snapshots are zeroed before they are free.
 Status wait_for_freeing(const AdminClient& admin) {
   uint64_t least_size = UINT64_MAX;
@@ -177,7 +183,7 @@ class BackupRotation {
       // The wait makes the name differ from that of a run that has ended within this second.
       const absl::Time time = absl::FromUnixSeconds(absl::ToUnixSeconds(absl::Now()) + 1);
       absl::SleepFor(time - absl::Now());
-      const std::string name = format_backup_name({options_.label, time});
+      std::string name = format_backup_name({options_.label, time});
       Status status = request_snapshots(name, runs);
       if (absl::IsAlreadyExists(status) && attempt < kMaxNameAttemptCount) continue;
       if (status.ok()) return name;
@@ -313,7 +319,8 @@ class BackupRotation {
       return store_owner(*volume, step.owner);
     };
     send.missing_bytes = &progress.missing_bytes;
-    const Result<SendReport> report = send_snapshot(source_.get_endpoint(), target_.get_endpoint(), send);
+    Result<SendReport> report = send_snapshot(source_.get_endpoint(), target_.get_endpoint(), send);
+    if (absl::IsResourceExhausted(report.status())) report = replace_space_advice(report.status());
     if (report.ok()) {
       progress.sent_id = step.snapshot.id;
       if (!step.snapshot.origin.empty())

@@ -77,11 +77,35 @@ def test_shared_target_refuses_a_second_source_with_the_same_name(cluster, vault
     check_export(f"{vault.uri}/{report['name']}", content)
 
 
+def test_job_leaves_an_idle_volume_that_has_the_targets_name(cluster, vault):
+    create_filled_volume(cluster, "db", MIB)
+    uri, content = create_filled_volume(vault, "db", MIB)
+    vault.run_admin("snapshot", "create", "manual", "db")
+    run_backup(cluster, vault, "db", expected_status=1)
+    check_export(uri, content)
+
+
+def test_volume_that_a_new_set_restores_to_a_smaller_size_continues_the_rotation(cluster, vault, start_cluster):
+    _, content = create_filled_volume(cluster, "db", MIB)
+    [first] = run_backup(cluster, vault, "db")
+    cluster.run_admin("volume", "resize", "db", "--size", 2 * MIB)
+    write_random(f"{cluster.uri}/db", MIB, MIB, bytearray(2 * MIB))
+    run_backup(cluster, vault, "db")
+    replacement = start_cluster()
+    vault.run_admin("snapshot", "send", first["name"], "--to", replacement.socket)
+    for _ in range(2):
+        write_random(f"{replacement.uri}/db", 0, BLOCK_SIZE, content)
+        [report] = run_backup(replacement, vault, "db", "--keep", 1)
+        assert list(list_states(vault)) == [report["name"]]
+        check_export(f"{vault.uri}/{report['name']}", content)
+    run_backup(cluster, vault, "db", expected_status=1)
+
+
 def test_first_of_two_concurrent_sources_keeps_the_target(cluster, vault, start_cluster):
     other = start_cluster()
     create_filled_volume(cluster, "db", MIB)
     _, content = create_filled_volume(other, "db", MIB)
-    reports = []
+    reports: list[dict[str, str]] = []
 
     def run_other_job(operation):
         if operation == "snapshot/begin-send" and not reports:
@@ -174,8 +198,8 @@ def test_lower_keep_count_frees_a_full_target(cluster, vault):
     names = list_backups(vault, "db")
     vault.create_volume("filler", vault.get_status()["free_bytes"])
     write_random(uri, 0, 4 * MIB, content)
-    run_backup(cluster, vault, "db", expected_status=1)
-    assert list_backups(vault, "db") == names
+    message = run_backup(cluster, vault, "db", expected_status=1)[0]["error"]["message"]
+    assert "lower --keep" in message and "delete" not in message and list_backups(vault, "db") == names
     report = run_backup(cluster, vault, "db", "--keep", 1)[-1]
     check_export(f"{vault.uri}/{report['name']}", content)
 

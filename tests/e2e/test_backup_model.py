@@ -89,11 +89,12 @@ class Site:
 
     def check_retention(self, backups, is_complete):
         for key in self.backups.keys() - backups.keys():
-            lineages = [backup.volume.lineage for other, backup in backups.items() if other[0] == key[0] and other > key]
+            lineages = [backups[other].volume.lineage for other in backups if other[0] == key[0] and other > key]
             # A killed run may have deleted the backup that was due, to make space.
             assert lineages.count(self.backups[key].volume.lineage) >= KEEP_COUNT - (not is_complete), key
         rotations = [backup.volume.rotation for backup in backups.values()]
-        assert not is_complete or all(rotations.count(volume.rotation) <= KEEP_COUNT for volume in self.volumes.values())
+        for volume in self.volumes.values():
+            assert not is_complete or rotations.count(volume.rotation) <= KEEP_COUNT
         self.backups = backups
 
     def delete_old_backups(self):
