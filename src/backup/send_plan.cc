@@ -45,7 +45,8 @@ CommonHistory find_common_history(const SendVolume& source, const SendVolume& ta
   for (const ListedSnapshot& mark : source.snapshots) {
     const ListedSnapshot* const entry = find_equal_entry(target, mark);
     if (entry != nullptr && entry->state != ListedState::kExpired) {
-      if (mark.state != ListedState::kExpired) {
+      // The changes of a snapshot end with it, and so do not cover a larger base.
+      if (mark.state != ListedState::kExpired && mark.size <= snapshot.size) {
         history.source_base = &mark;
         history.target_base = entry;
       }

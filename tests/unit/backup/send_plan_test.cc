@@ -148,6 +148,13 @@ TEST(SendPlanTest, RestoredOlderBackupIsTheBaseAndTheNewestIsTheReference) {
   EXPECT_EQ(plan->reference, make_copy("second"));
 }
 
+TEST(SendPlanTest, LargerEntryIsNoBase) {
+  SendVolume source = make_volume("source", {make_original("first"), make_original("second"), make_original("third")});
+  source.snapshots[1].size = 2 * kMiB;
+  const SendVolume target = make_volume("target", {make_copy("first"), make_copy("second")});
+  EXPECT_EQ(plan_send(source, target, make_request("third", /*is_backup=*/true))->source_base_name, "first");
+}
+
 TEST(SendPlanTest, RestoreToTheOriginalVolumeKeepsItsBookmark) {
   const SendVolume vault = make_volume("target", {make_copy("first")});
   const SendVolume original = make_volume("source", {make_original("first", ListedState::kBookmark)});
@@ -157,7 +164,7 @@ TEST(SendPlanTest, RestoreToTheOriginalVolumeKeepsItsBookmark) {
   EXPECT_FALSE(plan->creates_snapshot || plan->replaces_entry);
 }
 
-TEST(SendPlanTest, RefusesWhatNoStepCanMend) {
+TEST(SendPlanTest, RefusesAnUnsuitableTargetAlsoWithForce) {
   const SendVolume source = make_volume("source", {make_original("first"), make_original(kPendingSnapshotName)});
   SendRequest request = make_request("first");
   request.force = true;
