@@ -290,7 +290,10 @@ void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_addr
 
 void Daemon::handle_event(const Event& event) {
   event_log_.record_event(event);
-  if (event.effect == EventEffect::kStateChange) check_health();
+  if (event.effect == EventEffect::kStateChange) {
+    export_provider_->record_state_change();
+    check_health();
+  }
   if (event.effect == EventEffect::kDeposition) {
     for (const std::shared_ptr<ExportedVolume>& volume : export_provider_->list_volumes())
       volume->get_access().close_connections();

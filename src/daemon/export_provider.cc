@@ -12,6 +12,8 @@ namespace {
 // A client that retries must not displace the other events.
 constexpr Duration kRefusalLogInterval = 60s;
 constexpr uint64_t kMaxLoggedRefusalCount = 10;
+// Below the time for which an outage blocks a request, so a link that has flapped and is then cut does not count.
+constexpr Duration kFlappingPeriod = 2s;
 
 const std::string& get_volume_selector(const ExportName& export_name) {
   return export_name.identity.empty() ? export_name.name : export_name.identity;
@@ -58,12 +60,20 @@ Result<nbd::Readiness> ExportProvider::get_readiness(const NbdClientInfo& client
   ECVOL_RETURN_IF_ERROR(get_policy()->admit_client(client));
   recent_hosts_.record_peer(client.peer_address, std::chrono::steady_clock::now());
   const SetStatus status = services_.controller.get_status();
+  // A standby takes over only after an uninterrupted outage, so an agent must not hold this one's errors for it.
+  if (is_serving(status) && recent_recoveries_.is_flapping(std::chrono::steady_clock::now() - kFlappingPeriod))
+    return nbd::Readiness::kServing;
   if (status.state == SetState::kUnavailable) return nbd::Readiness::kUnable;
   if (status.is_active) return is_serving(status) ? nbd::Readiness::kServing : nbd::Readiness::kAble;
   const auto usable_count = std::ranges::count_if(status.members, [](const MemberStatus& member) {
     return member.is_reachable && member.state == MemberState::kInSync;
   });
   return usable_count != 0 && usable_count >= status.data_count ? nbd::Readiness::kAble : nbd::Readiness::kUnable;
+}
+
+void ExportProvider::record_state_change() {
+  recent_recoveries_.record_state(services_.controller.get_status().state == SetState::kUnavailable,
+                                  std::chrono::steady_clock::now());
 }
 
 Result<nbd::ControllerIdentity> ExportProvider::get_controller_identity() {

@@ -6,6 +6,7 @@
 
 #include "daemon/exported_volume.h"
 #include "daemon/recent_hosts.h"
+#include "daemon/recent_recoveries.h"
 
 namespace ecvol {
 
@@ -46,6 +47,8 @@ class ExportProvider final : public NbdExportProvider {
   // As last loaded.
   std::vector<std::shared_ptr<ExportedVolume>> list_volumes() const;
 
+  // Call it after each change of the set's state.
+  void record_state_change();
   uint64_t get_refusal_count() const { return refusal_count_; }
   // The hosts whose agents reach this controller.
   uint32_t count_recent_hosts() const { return recent_hosts_.count_hosts(std::chrono::steady_clock::now()); }
@@ -63,6 +66,7 @@ class ExportProvider final : public NbdExportProvider {
   std::map<Executor*, std::shared_ptr<ExecutorAdmission>> admission_pools_;  // Used on the control executor.
   std::atomic<uint64_t> refusal_count_ = 0;
   RecentHosts recent_hosts_{nbd::kAnnouncementInterval * 5 / 2};
+  RecentRecoveries recent_recoveries_;
   // Used on the handshake loop.
   TimePoint refusal_interval_end_;
   uint64_t interval_refusal_count_ = 0;

@@ -71,7 +71,7 @@ def read_tagged_checkpoint(reader):
         "journals", "journal_region", "state_log_length state_log_crc state_log_snapshot_length", "has_bad_blocks",
         "scrub", "spare_addresses", "checksums", "lineage", "former_drives", "spare_drives",
         "log_indexes", "hash_secret", "pending_switches", "previous_disks", "controller_rank hears_no_client",
-        "awaits_late_members", "refuted_term",
+        "awaits_late_members", "refuted_term", "failing_members",
         id=FieldReader.read_pair, slots=make_list_reader(read_tagged_member), journals=read_journal_states,
         journal_region=read_tagged_region, scrub=lambda values: values.read_ints(7),
         spare_addresses=make_list_reader(FieldReader.read_bytes), checksums=read_tagged_checksums,

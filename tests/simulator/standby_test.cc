@@ -122,6 +122,26 @@ TEST_P(StandbyTest, TakesOverFromAControllerThatHasLostMoreThanItself) {
   set_.verify_volumes();
 }
 
+TEST_P(StandbyTest, LeavesAControllerAloneWhoseOutageItCouldNotEnd) {
+  const uint64_t term = set_.get_status().term;
+  // With one seed all three disks fail their writes, and with the others some are dead.
+  for (const uint32_t member : {0, 1, 2}) {
+    if (member < GetParam()) {
+      set_.remove_member(member);
+    } else {
+      set_.get_disk(member).set_write_error_code(member == 1 ? ErrorCode::kDataLoss : ErrorCode::kResourceExhausted);
+      set_.get_disk(member).set_read_only(true);
+    }
+  }
+  set_.wait_for_state(SetState::kUnavailable);
+  set_.run_for(2s);
+  EXPECT_TRUE(set_.get_status().is_active);
+  set_.get_disk(2).set_read_only(false);
+  set_.wait_until([](const SetStatus& status) { return is_serving(status) && status.state != SetState::kUnavailable; });
+  EXPECT_EQ(set_.get_status().term, term);
+  set_.verify_volumes();
+}
+
 TEST_P(StandbyTest, TwoStandbysTakeOverWithTwoDeadDisksAndASlowOne) {
   for (const uint32_t member : {0, 1}) set_.remove_member(member);
   set_.get_disk(2).set_delay_function(

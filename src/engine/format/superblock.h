@@ -219,6 +219,8 @@ struct Checkpoint {
   // No outage has lasted for `spare_timeout`, so a successor waits for late members.
   bool awaits_late_members = false;
   uint64_t refuted_term = 0;  // No takeover of this term or a lower one may succeed this checkpoint (M4).
+  // A bit for each member whose disk answers with an error of its own, which a standby would get too (M10).
+  uint64_t failing_members = 0;
 
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.id);
@@ -244,6 +246,7 @@ struct Checkpoint {
     archive.visit_ignorable(21, self.controller_rank, self.hears_no_client);
     archive.visit_ignorable(22, self.awaits_late_members);
     archive.visit_required(23, self.refuted_term);
+    archive.visit_ignorable(24, self.failing_members);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();

@@ -117,13 +117,14 @@ void Member::start_session(DriveIdentity identity) {
   reason_ = "the session has ended";
 }
 
-void Member::record_failure(ConnectionState state, std::string reason, TimePoint now) {
+void Member::record_failure(ConnectionState state, std::string reason, TimePoint now, bool has_io_error) {
   ECVOL_CHECK(can_connect(), get_state_name(connection_state_), identity_sequence_);
   ECVOL_CHECK(state == ConnectionState::kUnreachable || state == ConnectionState::kFailed, get_state_name(state));
   if (is_in_state(ConnectionState::kConnected)) disconnect_time_ = now;
   set_connection_state(state);
   failure_time_ = now;
   reason_ = std::move(reason);
+  has_io_error_ = has_io_error;
 }
 
 void Member::presume_unreachable(TimePoint now) {

@@ -50,6 +50,8 @@ class Member {
   TimePoint get_disconnect_time() const { return disconnect_time_; }
   // When the last session or attempt failed.
   std::optional<TimePoint> get_failure_time() const { return failure_time_; }
+  // Whether the disk itself has failed the last attempt, with EIO or ENOSPC.
+  bool has_io_error() const { return is_in_state(ConnectionState::kFailed) && has_io_error_; }
   // Why the disk has no session.
   const std::string& get_reason() const { return reason_; }
   // As of the last session, also one of an earlier term.
@@ -63,7 +65,7 @@ class Member {
   void activate_disk();
   void start_session(DriveIdentity identity);
   // `state` is kUnreachable or kFailed.
-  void record_failure(ConnectionState state, std::string reason, TimePoint now);
+  void record_failure(ConnectionState state, std::string reason, TimePoint now, bool has_io_error = false);
   // For a disk that is known to be unreachable before the first attempt.
   void presume_unreachable(TimePoint now);
   void restore_drive_identity(DriveIdentity identity) { drive_identity_ = std::move(identity); }
@@ -88,6 +90,7 @@ class Member {
   TimePoint disconnect_time_;
   std::optional<TimePoint> failure_time_;
   std::string reason_;
+  bool has_io_error_ = false;
   DriveIdentity drive_identity_;
 };
 

@@ -115,7 +115,7 @@ Task<> MemberConnector::keep_connected(uint32_t slot) {
       const bool is_preempted = absl::IsPermissionDenied(status) && search->retry_delay == Duration{};
       member.record_failure(
           absl::IsUnavailable(status) || is_preempted ? ConnectionState::kUnreachable : ConnectionState::kFailed,
-          get_message(status), get_time());
+          get_message(status), get_time(), absl::IsDataLoss(status) || absl::IsResourceExhausted(status));
     }
     co_await wait_before_retry(*search, status.ok() ? std::optional(get_time() - start_time) : std::nullopt);
   }

@@ -198,13 +198,16 @@ Checkpoint Membership::build_checkpoint() {
   Checkpoint& state = table_.state;
   // A standby relies on this verdict alone (M10). A member that is still connecting may be only slow.
   BitMask lost_members;
+  BitMask failing_members;
   for (const uint32_t index : context_.layout.get_all_members()) {
     const Member& member = table_.get_member(index);
+    if (member.has_io_error()) failing_members.insert(index);
     if (state.slots[index].is_out_of_sync || member.is_in_state(ConnectionState::kUnreachable) ||
         member.is_in_state(ConnectionState::kFailed))
       lost_members.insert(index);
   }
   if (lost_members.get_count() <= context_.layout.parity_count && !is_recovery_blocked_) serving_time_ = get_time();
+  state.failing_members = failing_members.bits;
   state.can_serve = get_time() - serving_time_ < context_.options.lease_duration;
   // The disks of a server that shuts down may stop before the controller, so only a longer outage counts as known.
   if (is_in_service_ && !sessions_.awaits_late_members && !sessions_.has_excess_loss())

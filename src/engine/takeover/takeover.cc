@@ -365,12 +365,14 @@ Duration Standby::get_preemption_backoff() const {
 // network may be worse.
 bool Standby::should_take_over(const Superblock& newest, const Activity& activity) {
   const Layout& layout = newest.layout;
-  BitMask usable = activity.live - activity.slow;
+  // A takeover that cannot write those disks would only depose the controller, and leave its clients without replies.
+  const BitMask unusable = activity.slow | BitMask{newest.checkpoint.failing_members};
+  BitMask usable = activity.live - unusable;
   for (const uint32_t member : layout.get_all_members()) {
     if (newest.checkpoint.slots[member].is_out_of_sync) usable.erase(member);
   }
   const bool is_able =
-      usable.get_count() >= layout.data_count || (activity.silent - activity.slow).get_count() > layout.parity_count;
+      usable.get_count() >= layout.data_count || (activity.silent - unusable).get_count() > layout.parity_count;
   able_time_ = is_able ? able_time_.value_or(get_time()) : std::optional<TimePoint>();
   if (activity.has_heartbeat || activity.reachable.get_count() < layout.data_count) return false;
   // With more than p silent members, no checkpoint is reaching k.
@@ -452,7 +454,8 @@ Task<std::optional<TakeoverResult>> Standby::try_take_over() {
         known_set.set_uuid = *set_uuid;
         known_set.record_commit(newest.checkpoint.lineage);
       }
-      status_handler_(&newest, activity.live, Condition::kOtherControllerActive,
+      status_handler_(&newest, activity.live - BitMask{newest.checkpoint.failing_members},
+                      Condition::kOtherControllerActive,
                       fmt::format("the controller of term {} holds the lease", term));
     } else {
       status_handler_(&newest, activity.live, Condition::kWaiting,
