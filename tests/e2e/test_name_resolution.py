@@ -207,3 +207,18 @@ def test_concurrent_commands_leave_a_name_in_at_most_one_set(pod, verb):
             list(executor.map(give_name, [f"{set_name}-{index}" for set_name in set_names], [f"vm{index}"] * 2))
     assert [volume["name"] for volume in pod.read_json("volume", "list")["volumes"]] == sorted(set(expected_names))
     assert len(set(expected_names)) == len(expected_names)
+
+
+def test_plain_name_selects_no_backup(pod, start_agent, start_client):
+    pod.run_fleet("volume", "create", "db", "--size", "8MiB", "--set", "set0")
+    agent = start_agent(None, "--fleet", pod.path)
+    pod.run_command("--set", "set0", "snapshot", "backup", "db", "--address", agent.socket, "--to-set", "set1",
+                    "--to-address", agent.socket)
+    write_pattern(agent.get_uri("db"), 1)
+    verify_pattern(f"{pod.cluster.controllers[0]['uri']}/db", 1)
+    pod.run_fleet("volume", "delete", "db", "--with-snapshots")
+    assert "backup" in pod.run_fleet("volume", "delete", "db", "--with-snapshots", expected_status=1).stderr
+    with pytest.raises(NbdError):
+        start_client(agent.get_uri("db"))
+    [backup] = pod.read_json("volume", "list")["volumes"]
+    assert start_client(agent.get_uri(f"db@{backup['identity']}+ro")).read_values() == [0]
