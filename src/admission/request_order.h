@@ -33,6 +33,8 @@ class PeerTransport {
   virtual uint64_t get_sent_position() const = 0;
   // Never passes a position that was sent after the client closed its socket.
   virtual uint64_t query_acknowledged_position() = 0;
+  // The last acknowledged position at which the peer had no write that it might repeat after an error or a lost reply.
+  virtual uint64_t get_settled_position() const { return 0; }
   // Makes the sent position advance. Returns false if that is impossible before the waiting write's reply.
   virtual bool send_probe() = 0;
   // No write needs a confirmation yet. A peer that acknowledges replies needs no probe for this.

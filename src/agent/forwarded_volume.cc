@@ -21,6 +21,10 @@ constexpr Duration kSetOutageLifetime = 2s;
 constexpr Duration kMaxSearchDuration = 10s;
 // The rest of the protocol's limit is left for the answers to probes.
 constexpr uint64_t kMaxWindowBytes = nbd::kMaxBytesBeforeProbeAnswer - 64 * kKiB;
+// The part of an unsettled write that is read at a time.
+constexpr uint64_t kMaxComparedBytes = 256 * kKiB;
+// A slow answer dates an overwrite too roughly, and the next one may be faster.
+constexpr int kMaxJudgementCount = 3;
 
 bool check_closed(LocalClient& client) {
   client.is_closed = client.is_closed || client.poll_closed();
@@ -34,7 +38,7 @@ void ForwardedVolume::Request::await_suspend(std::coroutine_handle<> continuatio
   volume_.record_activity();
   // A connection stays read-only when its volume has become writable again.
   if (is_write() && (volume_.export_.flags & nbd::kFlagReadOnly) != 0) ++volume_.required_generation_;
-  position_ = volume_.waiting_.insert(volume_.waiting_.end(), this);
+  position_ = volume_.waiting_.insert(is_check_ ? volume_.waiting_.begin() : volume_.waiting_.end(), this);
   volume_.send_requests();
 }
 
@@ -70,6 +74,7 @@ uint64_t ForwardedVolume::count_window_bytes(const Request& request) const {
 }
 
 bool ForwardedVolume::can_send(const Request& request) const {
+  if (unsettled_count_ != 0 && !request.is_check_) return false;
   if (window_bytes_ + count_window_bytes(request) > kMaxWindowBytes) return false;
   if (!request.is_write() && clients_.size() == 1) return true;
   for (auto item = sent_writes_.lower_bound(request.offset + request.length); item != sent_writes_.begin();) {
@@ -96,6 +101,7 @@ void ForwardedVolume::send_requests() {
     if (!can_send(request)) return;
     window_bytes_ += request.window_bytes_ = count_window_bytes(request);
     if (request.is_write()) sent_writes_.emplace(request.offset, &request);
+    request.send_time_ = get_boot_time();
     ++submitted_count_;
     sent_.splice(sent_.end(), waiting_, request.position_);
     connection_.client->submit(request);
@@ -110,8 +116,11 @@ void ForwardedVolume::remove_sent_request(Request& request) {
 
 void ForwardedVolume::finish_request(Request& request, Status status) {
   remove_sent_request(request);
-  progress_time_ = get_time();
-  reconnect_delay_ = {};
+  // Otherwise a write that ends every connection would never time out.
+  if (!request.is_check_) {
+    progress_time_ = get_time();
+    reconnect_delay_ = {};
+  }
   if (is_outdated() || connection_.client == nullptr) changed_.notify_all();
   send_requests();
   request.result_ = std::move(status);
@@ -147,20 +156,117 @@ DetachedTask ForwardedVolume::resolve_held_errors() {
     if (connect_time_ != connect_time) continue;
     // The controller has got its disks back before the takeover.
     const bool should_repeat = std::exchange(is_error_outdated, false) && scope == ErrorScope::kRequest;
+    RequestList repeated_requests;
     for (size_t count = held_.size(); count != 0 && !held_.empty(); --count) {
       Request& request = *held_.front();
       held_.pop_front();
       if (should_repeat) {
         remove_sent_request(request);
-        request.position_ = waiting_.insert(waiting_.begin(), &request);
+        request.position_ = repeated_requests.insert(repeated_requests.end(), &request);
       } else {
         finish_request(request, std::move(request.result_));
       }
     }
-    send_requests();
+    repeat_requests(std::move(repeated_requests));
     if (scope == ErrorScope::kSet) co_await sleep_for(kReadinessPollInterval);
   } while (!held_.empty());
   is_resolving_errors_ = false;
+}
+
+// `requests` have ended on their connection, and precede the waiting ones of the clients.
+void ForwardedVolume::repeat_requests(RequestList requests) {
+  std::vector<Request*> writes;
+  std::ranges::copy_if(requests, std::back_inserter(writes), &Request::is_write);
+  requests.remove_if(std::mem_fn(&Request::is_write));
+  waiting_.splice(waiting_.begin(), requests);
+  unsettled_count_ += writes.size();
+  // The sort is stable.
+  waiting_.sort([](const Request* first, const Request* second) { return first->is_check_ && !second->is_check_; });
+  for (Request* const write : writes) settle_write(*write);
+  send_requests();
+}
+
+DetachedTask ForwardedVolume::settle_write(Request& write) {
+  const std::shared_ptr<ForwardedVolume> self = shared_from_this();
+  const auto is_undecided = [](const Result<RepetitionVerdict>& result) {
+    return result.ok() && *result == RepetitionVerdict::kFail;
+  };
+  Result<RepetitionVerdict> verdict = RepetitionVerdict::kFail;
+  for (int attempt = 0; attempt < kMaxJudgementCount && is_undecided(verdict); ++attempt)
+    verdict = co_await judge_write(write);
+  --unsettled_count_;
+  if (verdict.ok() && *verdict == RepetitionVerdict::kRepeat) {
+    write.position_ = waiting_.insert(std::ranges::find_if_not(waiting_, &Request::is_check_), &write);
+  } else {
+    write.result_ = verdict.status();
+    if (is_undecided(verdict)) {
+      write.result_ = make_error(ErrorCode::kDataLoss,
+                                 "the write of {} bytes at offset {} is not repeated, because it may have taken effect "
+                                 "before another client's write",
+                                 write.length, write.offset);
+      spdlog::error("{}: {}", volume_, get_message(write.result_));
+    }
+    if (verdict.ok()) progress_time_ = get_time();
+    Executor::get_current().post(write.continuation_);
+  }
+  changed_.notify_all();
+  send_requests();
+}
+
+Task<Result<RepetitionVerdict>> ForwardedVolume::judge_write(const Request& write) {
+  std::vector<nbd::BlockDescriptor> descriptors;
+  Request check(*this, write.client_);
+  check.is_check_ = true;
+  check.descriptors = &descriptors;
+  const auto run_check = [&check](NbdCommand command, uint64_t length, bool lists_overwrites = false) -> Task<Status> {
+    check.command = command;
+    check.length = length;
+    check.lists_overwrites = lists_overwrites;
+    co_return co_await check;
+  };
+  const auto judge_error = [](const Status& error) -> Result<RepetitionVerdict> {
+    // The volume has no other writer.
+    if (absl::IsInvalidArgument(error)) return RepetitionVerdict::kRepeat;
+    return error;
+  };
+  check.offset = write.offset;
+  if (const Status status = co_await run_check(NbdCommand::kBlockStatus, 1, /*lists_overwrites=*/true); !status.ok())
+    co_return judge_error(status);
+
+  const bool has_payload = write.command == NbdCommand::kWrite;
+  ECVOL_CHECK(write.buffers.size() == (has_payload ? 1 : 0), write.buffers.size());
+  const uint64_t end = write.offset + write.length;
+  auto verdict = RepetitionVerdict::kSucceed;
+  while (check.offset < end) {
+    if (!has_payload) {
+      ECVOL_CO_RETURN_IF_ERROR(co_await run_check(NbdCommand::kBlockStatus, end - check.offset));
+      if ((descriptors.front().state & nbd::kStateZero) != 0) {
+        check.offset += descriptors.front().length;
+        continue;
+      }
+    }
+    std::vector<uint8_t> stored_data(std::min(end - check.offset, kMaxComparedBytes));
+    const iovec buffer = nbd::make_iovec(MutableBytes(stored_data));
+    check.buffers = {&buffer, 1};
+    ECVOL_CO_RETURN_IF_ERROR(co_await run_check(NbdCommand::kRead, stored_data.size()));
+    check.buffers = {};
+    const Status status = co_await run_check(NbdCommand::kBlockStatus, stored_data.size(), /*lists_overwrites=*/true);
+    if (!status.ok()) co_return judge_error(status);
+    const RepetitionTimes times{write.send_time_, check.send_time_, get_boot_time()};
+    Bytes remaining_data = stored_data;
+    for (const nbd::BlockDescriptor& descriptor : descriptors) {
+      const Bytes part = remaining_data.first(std::min<size_t>(descriptor.length, remaining_data.size()));
+      const auto* const payload = has_payload ? static_cast<const uint8_t*>(write.buffers.front().iov_base) : nullptr;
+      const bool has_written_data = has_payload
+                                        ? std::equal(part.begin(), part.end(), payload + (check.offset - write.offset))
+                                        : std::ranges::all_of(part, [](uint8_t byte) { return byte == 0; });
+      verdict = std::max(verdict, judge_written_part(has_written_data, descriptor.state, times));
+      if (verdict == RepetitionVerdict::kRepeat) co_return verdict;
+      remaining_data = remaining_data.subspan(part.size());
+      check.offset += part.size();
+    }
+  }
+  co_return verdict;
 }
 
 void ForwardedVolume::fail_waiting_requests(const Status& error) {
@@ -222,20 +328,26 @@ Task<> ForwardedVolume::close_connection(std::string_view reason) {
                  sent_.size(), reason);
   }
   connection_.client.reset();
+  connection_search_id_ = 0;
   co_await changed_.wait_until([this] { return submitted_count_ == 0; });
   held_.clear();
-  waiting_.splice(waiting_.begin(), sent_);
   sent_writes_.clear();
   window_bytes_ = 0;
+  repeat_requests(std::exchange(sent_, {}));
 }
 
 Task<Result<ControllerConnection>> ForwardedVolume::search_controller(SearchOptions search) {
   search.set_uuid = set_uuid_;
   search.deadline = std::min(get_request_deadline(), get_time() + kMaxSearchDuration);
+  const auto is_unsettled = [this, search_id = ++last_search_id_] {
+    return search_id != connection_search_id_ || unsettled_count_ != 0 ||
+           std::ranges::any_of(held_, &Request::is_write);
+  };
   return controllers_.connect_to_export(std::move(search), {.export_name = volume_ + "+" + attachment_id_,
                                                             .uses_block_status = true,
                                                             .bitmap_name = bitmap_name_,
-                                                            .confirm_probe = [this] { return confirm_clients(); }});
+                                                            .confirm_probe = [this] { return confirm_clients(); },
+                                                            .is_unsettled = is_unsettled});
 }
 
 Task<> ForwardedVolume::connect_to_controller() {
@@ -289,6 +401,7 @@ void ForwardedVolume::use_connection(ControllerConnection connection, uint64_t g
   if (connection.address != connection_.address || !error_.ok())
     spdlog::info("{}: connected to the controller {}", volume_, connection.address);
   connection_ = std::move(connection);
+  connection_search_id_ = last_search_id_;
   connection_.client->enable_frequent_keepalives();
   export_ = connection_.client->get_export();
   if (std::exchange(connection_generation_, generation) < generation) reconnect_delay_ = {};

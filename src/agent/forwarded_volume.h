@@ -9,6 +9,8 @@
 //       client has an overlapping, unanswered write: the controller sees one connection, and cannot order the two.
 //   F4  EIO reaches the client only if its controller serves, or no other controller is able to. A controller cannot
 //       tell its own isolation from an outage of the set, and the agent may be the only one that reaches both.
+//   F5  A write that may have taken effect is *unsettled*. It is sent again only if repetition_rule.h finds that it has
+//       not, or if the volume has no other writer. No other request of a client is sent while a write is unsettled.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -17,6 +19,7 @@
 #include <list>
 
 #include "agent/controllers.h"
+#include "agent/repetition_rule.h"
 #include "base/notifier.h"
 
 namespace ecvol::agent {
@@ -42,13 +45,17 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
    private:
     friend class ForwardedVolume;
     void complete(Status status) override;
-    void record_progress() override { volume_.progress_time_ = get_time(); }
+    void record_progress() override {
+      if (!is_check_) volume_.progress_time_ = get_time();
+    }
     bool is_write() const { return command == NbdCommand::kWrite || command == NbdCommand::kWriteZeroes; }
 
     ForwardedVolume& volume_;
     LocalClient& client_;
     std::list<Request*>::iterator position_;  // In `waiting_` or `sent_`.
     uint64_t window_bytes_ = 0;
+    bool is_check_ = false;  // It examines an unsettled write.
+    BootTime send_time_;
     std::coroutine_handle<> continuation_;
     Status result_;
   };
@@ -75,7 +82,9 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
  private:
   using RequestList = std::list<Request*>;
 
-  bool is_idle() const { return waiting_.empty() && sent_.empty() && handshake_waiter_count_ == 0; }
+  bool is_idle() const {
+    return waiting_.empty() && sent_.empty() && handshake_waiter_count_ == 0 && unsettled_count_ == 0;
+  }
   bool is_outdated() const { return connection_generation_ < required_generation_; }
   bool is_stalled() const;
   TimePoint get_request_deadline() const;
@@ -87,6 +96,9 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   void finish_request(Request& request, Status status);
   void hold_error(Request& request, Status error);
   DetachedTask resolve_held_errors();
+  void repeat_requests(RequestList requests);
+  DetachedTask settle_write(Request& write);
+  Task<Result<RepetitionVerdict>> judge_write(const Request& write);
   void fail_waiting_requests(const Status& error);
   bool confirm_clients();
 
@@ -113,10 +125,14 @@ class ForwardedVolume : public std::enable_shared_from_this<ForwardedVolume> {
   // Of `sent_`: those that the controller has answered with EIO (F4).
   std::deque<Request*> held_;
   bool is_resolving_errors_ = false;
+  size_t unsettled_count_ = 0;  // Such a write is in neither list (F5).
   // Until then errors pass at once, because the last poll has found an outage of the set.
   TimePoint set_outage_end_time_ = TimePoint::min();
 
   ControllerConnection connection_;
+  // A search has its connection before the previous one is closed, whose writes may then become unsettled.
+  uint64_t last_search_id_ = 0;
+  uint64_t connection_search_id_ = 0;
   // A local handshake, and a write to a read-only export, need a connection whose search began after them.
   uint64_t required_generation_ = 0;
   uint64_t connection_generation_ = 0;

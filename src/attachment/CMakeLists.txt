@@ -1,1 +1,1 @@
-ecvol_add_library(attachment ecvol_controller)
+ecvol_add_library(attachment ecvol_admission ecvol_controller)

@@ -113,6 +113,7 @@ Result<AccessEffects> handle_event(const AccessState& state, const AttachEvent& 
   requested.is_name_holder = !event.plain_name.empty() && event.plain_name == state.volume_name;
   if (!event.plain_name.empty() && !requested.is_name_holder && !event.is_name_inherited)
     return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", event.plain_name);
+  requested.is_repeatable = state.is_shared && !requested.is_manual() && !requested.is_read_only;
   AttachmentList attachments = state.attachments;
   const auto is_same_use = [&](const Attachment& attachment) {
     return !requested.is_manual() && attachment.process == requested.process &&
@@ -205,6 +206,15 @@ Result<AccessEffects> handle_event(AccessState& state, const FirstWriteEvent& ev
 Result<AccessEffects> handle_event(AccessState& state, const CloseEvent& event) {
   if (state.connections.erase(event.connection_id) == 0) return AccessEffects();
   return AccessEffects{.closed_connection_ids = {event.connection_id}};
+}
+
+Result<AccessEffects> handle_event(const AccessState& state, const RepeatableEvent& event) {
+  AccessEffects effects{.proposed_attachments = state.attachments};
+  for (Attachment& attachment : *effects.proposed_attachments) {
+    if (const auto flag = event.flags.find(attachment.id); flag != event.flags.end())
+      attachment.is_repeatable = flag->second;
+  }
+  return effects;
 }
 
 // T4.

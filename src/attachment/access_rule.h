@@ -68,8 +68,12 @@ struct FirstWriteEvent {
 struct CloseEvent {
   uint64_t connection_id = 0;
 };
-using AccessEvent =
-    std::variant<LoadEvent, AttachEvent, EvictEvent, DetachEvent, HandshakeEvent, FirstWriteEvent, CloseEvent>;
+// Changes Attachment::is_repeatable, by attachment id.
+struct RepeatableEvent {
+  std::map<std::string, bool> flags;
+};
+using AccessEvent = std::variant<LoadEvent, AttachEvent, EvictEvent, DetachEvent, HandshakeEvent, FirstWriteEvent,
+                                 CloseEvent, RepeatableEvent>;
 
 struct AccessEffects {
   // Unless the list stays as it is: the one to store, and then to load.

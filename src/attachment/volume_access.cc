@@ -93,8 +93,13 @@ void AccessHandle::finish_write() {
   if (--running_write_count_ == 0 && is_closed_) access_->changed_.notify_all();
 }
 
+Task<Status> AccessHandle::start_tracked_write(TrackedWrite& write) {
+  return access_->overwrite_guard_.start_write(write, is_closed_);
+}
+
 Result<AccessEffects> VolumeAccess::apply_event(const AccessEvent& event) {
   Result<AccessEffects> effects = apply_access_event(state_, event);
+  if (std::holds_alternative<LoadEvent>(event)) overwrite_guard_.load_attachments(state_.attachments, state_.is_shared);
   if (!effects.ok() || effects->closed_connection_ids.empty()) return effects;
   for (const uint64_t connection_id : effects->closed_connection_ids) {
     AccessHandle* const handle = open_handles_.extract(connection_id).mapped();
@@ -102,6 +107,7 @@ Result<AccessEffects> VolumeAccess::apply_event(const AccessEvent& event) {
     closed_handles_.insert(handle);
   }
   changed_.notify_all();
+  overwrite_guard_.wake_writes();
   if (!std::holds_alternative<CloseEvent>(event)) services_.close_revoked_connections();
   return effects;
 }
@@ -132,6 +138,12 @@ AttachmentList VolumeAccess::list_attachments() const {
 void VolumeAccess::close_connections() {
   const std::lock_guard lock(mutex_);
   while (!open_handles_.empty()) apply_event(CloseEvent{open_handles_.begin()->first}).IgnoreError();
+  overwrite_guard_.end_term();
+}
+
+Task<Status> VolumeAccess::store_flags(std::function<OverwriteTracker::RepeatableFlags()> list_flags) {
+  const auto make_event = [&list_flags] { return RepeatableEvent{list_flags()}; };
+  co_return (co_await run_on(services_.control_executor, run_change(make_event))).status();
 }
 
 Task<> VolumeAccess::wait_for_closed_connections() {
@@ -144,8 +156,10 @@ Task<> VolumeAccess::wait_for_closed_connections() {
 
 Task<Result<std::unique_ptr<AccessHandle>>> VolumeAccess::open_connection(AccessConnection connection) {
   std::unique_ptr<AccessHandle> handle;
+  const uint64_t term = services_.controller.get_status().term;
   {
     const std::lock_guard lock(mutex_);
+    overwrite_guard_.load_attachments(state_.attachments, state_.is_shared, term);
     const uint64_t connection_id = ++last_connection_id_;
     ECVOL_CO_RETURN_IF_ERROR(apply_event(HandshakeEvent{connection_id, std::move(connection)}).status());
     handle = std::make_unique<AccessHandle>(shared_from_this(), connection_id);
@@ -179,9 +193,11 @@ Task<Result<AccessEffects>> VolumeAccess::run_change(std::function<AccessEvent()
 Task<Result<AccessEffects>> VolumeAccess::commit_change(std::function<AccessEvent()> make_event) {
   Result<AccessEffects> effects;
   AttachmentList old_attachments;
+  const uint64_t term = services_.controller.get_status().term;
   const auto edit_attachments = [&](VolumeInfo& info) {
     const std::lock_guard lock(mutex_);
     apply_load(info);
+    overwrite_guard_.load_attachments(state_.attachments, state_.is_shared, term);
     const AccessEvent event = make_event();
     effects = apply_event(event);
     ECVOL_RETURN_IF_ERROR(effects.status());

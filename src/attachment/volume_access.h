@@ -8,6 +8,7 @@
 #include <set>
 
 #include "attachment/access_rule.h"
+#include "attachment/overwrite_guard.h"
 #include "base/notifier.h"
 #include "engine/controller/controller.h"
 
@@ -46,6 +47,8 @@ class AccessHandle {
   // the volume without a suspension, so that the reads of a later handshake wait for it (C2).
   [[nodiscard]] bool try_start_write();
   void finish_write();
+  // Follows try_start_write() if the volume's OverwriteGuard is tracking.
+  Task<Status> start_tracked_write(TrackedWrite& write);
 
  private:
   friend class VolumeAccess;
@@ -84,6 +87,7 @@ class VolumeAccess : public std::enable_shared_from_this<VolumeAccess> {
   Task<Result<std::unique_ptr<AccessHandle>>> open_connection(AccessConnection connection);
   // At the end of a term, after which another controller may admit writes that this one does not count.
   void close_connections();
+  OverwriteGuard& get_overwrite_guard() { return overwrite_guard_; }
 
  private:
   friend class AccessHandle;
@@ -92,6 +96,7 @@ class VolumeAccess : public std::enable_shared_from_this<VolumeAccess> {
   Task<Result<AccessEffects>> run_change(std::function<AccessEvent()> make_event);
   Task<Result<AccessEffects>> commit_change(std::function<AccessEvent()> make_event);
   Task<> wait_for_closed_connections();
+  Task<Status> store_flags(std::function<OverwriteTracker::RepeatableFlags()> list_flags);
   // These require the mutex.
   Result<AccessEffects> apply_event(const AccessEvent& event);
   void apply_load(const VolumeInfo& info);
@@ -103,6 +108,7 @@ class VolumeAccess : public std::enable_shared_from_this<VolumeAccess> {
   std::atomic<uint64_t> started_write_count_ = 0;
   std::atomic<bool> is_changing_ = false;
   Notifier changed_;
+  OverwriteGuard overwrite_guard_{std::bind_front(&VolumeAccess::store_flags, this)};
   mutable std::mutex mutex_;
   AccessState state_;
   uint64_t last_connection_id_ = 0;

@@ -68,6 +68,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   BackupTimes get_backup_times() const;
   const VolumeStatistics& get_statistics() const { return *statistics_; }
   VolumeAccess& get_access() const { return *access_; }
+  TaskGroup& get_tasks() const { return services_.tasks; }
   size_t count_connections() const;
   std::vector<VolumeConnection> list_connections() const;
   bool is_snapshot_open(const std::string& name) const;

@@ -7,7 +7,33 @@ Status make_revocation_error() {
   return absl::AbortedError("the connection's access was revoked");
 }
 
+static_assert(OverwriteTracker::kConfirmationTimeout >= nbd::kMinOverwriteDelay);
+// The agent asks again for the rest of a range.
+constexpr size_t kMaxListedOverwriteCount = 512;
+
+Task<> confirm_writes(std::shared_ptr<ExportedVolume> volume, std::shared_ptr<ConfirmationChannel> channel) {
+  co_await volume->get_access().get_overwrite_guard().confirm_writes(*channel);
+  channel->is_confirming = false;
+}
+
 }  // namespace
+
+std::shared_ptr<RequestOrder> VolumeExport::handle_open(PeerTransport& transport) {
+  channel_->attachment_id = grant_->access->describe_connection().value_or(AccessConnection()).attachment_id;
+  if (!channel_->attachment_id.empty()) channel_->transport = &transport;
+  start_confirmation();
+  return request_path_.order;
+}
+
+void VolumeExport::handle_close(NbdCloseCause cause) {
+  close_cause_ = cause;
+  channel_->transport = nullptr;
+}
+
+void VolumeExport::start_confirmation() {
+  if (channel_->transport != nullptr && overwrite_guard_.is_tracking() && !std::exchange(channel_->is_confirming, true))
+    exported_volume_->get_tasks().spawn(confirm_writes(exported_volume_, channel_));
+}
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {
   if (reads_snapshot() && request_path_.admission->limits_snapshots()) return false;
@@ -60,20 +86,40 @@ Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
   co_return result;
 }
 
+Task<Status> VolumeExport::run_write(RequestDemand demand, uint64_t offset, Task<Status> write) {
+  return run_request(demand, run_guarded_write(offset, demand.length, std::move(write)));
+}
+
+Task<Status> VolumeExport::run_guarded_write(uint64_t offset, uint64_t length, Task<Status> write) {
+  Status status;
+  if (overwrite_guard_.is_tracking()) {
+    TrackedWrite tracked_write{channel_->attachment_id, offset, offset + length};
+    ECVOL_CO_RETURN_IF_ERROR(co_await grant_->access->start_tracked_write(tracked_write));
+    status = co_await write;
+    overwrite_guard_.finish_write(tracked_write, status.ok());
+  } else {
+    ++channel_->untracked_write_count;
+    status = co_await write;
+    --channel_->untracked_write_count;
+  }
+  start_confirmation();
+  co_return status;
+}
+
 Task<Status> VolumeExport::read_bytes(uint64_t offset, MutableBytes buffer) {
   return run_request({RequestKind::kRead, buffer.size()}, volume_->read_bytes(offset, buffer, queue_duration_));
 }
 
 Task<Status> VolumeExport::write_bytes(uint64_t offset, Bytes data, bool /*force_unit_access*/) {
-  return run_request({RequestKind::kWrite, data.size()}, volume_->write_bytes(offset, data, queue_duration_));
+  return run_write({RequestKind::kWrite, data.size()}, offset, volume_->write_bytes(offset, data, queue_duration_));
 }
 
 Task<Status> VolumeExport::write_block(uint64_t offset, const Block& block, bool /*force_unit_access*/) {
-  return run_request({RequestKind::kWrite, kBlockSize}, volume_->write_block(offset, block, queue_duration_));
+  return run_write({RequestKind::kWrite, kBlockSize}, offset, volume_->write_block(offset, block, queue_duration_));
 }
 
 Task<Status> VolumeExport::write_zeroes(uint64_t offset, uint64_t length, bool /*force_unit_access*/) {
-  return run_request({RequestKind::kZero, length}, volume_->write_zeroes(offset, length, queue_duration_));
+  return run_write({RequestKind::kZero, length}, offset, volume_->write_zeroes(offset, length, queue_duration_));
 }
 
 Task<Status> VolumeExport::flush_writes() {
@@ -98,6 +144,23 @@ Task<Result<std::vector<NbdBitmapExtent>>> VolumeExport::read_bitmap(std::string
   std::vector<NbdBitmapExtent> extents;
   for (const ChangeRun& run : *runs) extents.push_back({.length = run.length, .is_dirty = run.is_changed});
   co_return extents;
+}
+
+Result<std::vector<NbdOverwriteExtent>> VolumeExport::list_overwrites(uint64_t offset, uint64_t length) {
+  const std::optional<std::vector<Overwrite>> overwrites =
+      overwrite_guard_.list_overwrites(channel_->attachment_id, offset, offset + length, kMaxListedOverwriteCount);
+  // The end of a term empties the list, after it has closed the connection.
+  ECVOL_RETURN_IF_ERROR(check_grant());
+  if (!overwrites) return absl::InvalidArgumentError("the attachment has been the volume's only writer");
+  const uint64_t end = overwrites->size() == kMaxListedOverwriteCount ? overwrites->back().end : offset + length;
+  std::vector<NbdOverwriteExtent> extents;
+  for (const Overwrite& overwrite : *overwrites) {
+    extents.push_back({overwrite.begin - std::exchange(offset, overwrite.end)});
+    extents.push_back(
+        {overwrite.end - overwrite.begin, nbd::OverwriteAge{get_time() - overwrite.cutoff_time, overwrite.is_certain}});
+  }
+  extents.push_back({end - offset});
+  return extents;
 }
 
 }  // namespace ecvol

@@ -25,8 +25,8 @@ class VolumeExport final : public NbdExport {
   std::string get_description() const override { return description_; }
   bool is_revoked() const override { return grant_->access->is_closed(); }
 
-  std::shared_ptr<RequestOrder> handle_open(PeerTransport& /*transport*/) override { return request_path_.order; }
-  void handle_close(NbdCloseCause cause) override { close_cause_ = cause; }
+  std::shared_ptr<RequestOrder> handle_open(PeerTransport& transport) override;
+  void handle_close(NbdCloseCause cause) override;
   void cancel_long_requests() override { volume_->cancel_trims(); }
   bool is_rate_limited() const override { return request_path_.admission->has_limits(); }
   bool try_admit_request(RequestDemand demand) override;
@@ -44,10 +44,14 @@ class VolumeExport final : public NbdExport {
   Task<Status> flush_writes() override;
   Task<Result<std::vector<NbdExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
   Task<Result<std::vector<NbdBitmapExtent>>> read_bitmap(std::string name, uint64_t offset, uint64_t length) override;
+  Result<std::vector<NbdOverwriteExtent>> list_overwrites(uint64_t offset, uint64_t length) override;
 
  private:
   template <typename T>
   Task<T> run_request(RequestDemand demand, Task<T> request);
+  Task<Status> run_write(RequestDemand demand, uint64_t offset, Task<Status> write);
+  Task<Status> run_guarded_write(uint64_t offset, uint64_t length, Task<Status> write);
+  void start_confirmation();
   Status check_grant() const;
   // Only a snapshot's requests have no order.
   bool reads_snapshot() const { return request_path_.order == nullptr; }
@@ -58,6 +62,8 @@ class VolumeExport final : public NbdExport {
   const ExportedVolume::RequestPath request_path_;
   const std::string description_;  // A snapshot's export name with its identity and its nonce.
   ReadScheduler& read_scheduler_ = request_path_.admission->get_read_scheduler();
+  OverwriteGuard& overwrite_guard_ = exported_volume_->get_access().get_overwrite_guard();
+  const std::shared_ptr<ConfirmationChannel> channel_ = std::make_shared<ConfirmationChannel>();
   std::optional<NbdCloseCause> close_cause_;
   bool may_write_ = false;
   Duration queue_duration_{};  // Of the request that starts next.

@@ -56,6 +56,18 @@ Status check_attachment_field(std::string_view field_name, std::string_view valu
                     field_name, kMaxAttachmentFieldLength);
 }
 
+// Bit 0 is set, bit 1 is `is_certain`, and the others have the age.
+uint32_t encode_overwrite_state(OverwriteAge overwrite) {
+  constexpr int64_t kMaxAge = UINT32_MAX >> 2;
+  const int64_t age = std::max<int64_t>(overwrite.cutoff_age / kOverwriteAgeUnit, 0);
+  return static_cast<uint32_t>(std::min(age, kMaxAge)) << 2 | (overwrite.is_certain && age <= kMaxAge ? 3 : 1);
+}
+
+std::optional<OverwriteAge> decode_overwrite_state(uint32_t state) {
+  if (state == 0) return std::nullopt;
+  return OverwriteAge{(state >> 2) * kOverwriteAgeUnit, (state & 2) != 0};
+}
+
 std::string encode_attachment_request(const AttachmentRequest& request) {
   nlohmann::json document = {{"operation", kOperationNames[static_cast<size_t>(request.operation)]},
                              {"host", request.host}};

@@ -7,7 +7,11 @@
 // kOptProbes has no data. After its NBD_REP_ACK, the server may send a Probe between any two replies. The client
 // answers with a request of type kCommandProbeAnswer whose cookie is the probe's token, and that request gets no reply.
 // The answer confirms that the authors of all earlier, unanswered writes were connected after the probe was sent. A
-// TCP acknowledgement confirms nothing on such a connection.
+// TCP acknowledgement confirms nothing on such a connection. An answer without kCmdFlagUnsettled also confirms that the
+// client will repeat no write of an earlier connection, and none whose reply precedes the probe.
+//
+// On such a connection, NBD_CMD_BLOCK_STATUS with kCmdFlagOverwrites reports where other clients have written over
+// writes that are not confirmed in that way. EINVAL means that the attachment has been the only writer.
 //
 // kOptReadiness has no data. Every controller answers at once, with one kRepReadiness whose only byte is a Readiness,
 // and then NBD_REP_ACK. Each host sends it to every controller once in each kAnnouncementInterval.
@@ -17,6 +21,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -35,6 +40,8 @@ inline constexpr uint32_t kRepController = 0x45430011;
 inline constexpr std::chrono::seconds kAnnouncementInterval{10};
 inline constexpr uint32_t kProbeMagic = 0x45435052;
 inline constexpr Command kCommandProbeAnswer{0x4543};
+inline constexpr uint16_t kCmdFlagUnsettled = 1 << 14;
+inline constexpr uint16_t kCmdFlagOverwrites = 1 << 15;
 // The answer follows the requests in transit, so the server must read past a waiting write. At most this many bytes lie
 // between the end of an unanswered write and the answer.
 inline constexpr uint64_t kMaxBytesBeforeProbeAnswer = 16 * kMiB;
@@ -50,6 +57,18 @@ struct Probe {
   Uint64 token;
 };
 static_assert(sizeof(Probe) == sizeof(SimpleReplyHeader));
+
+// The state of a descriptor in the answer to kCmdFlagOverwrites, unless that is 0.
+struct OverwriteAge {
+  // The time since the *cutoff*, rounded down. No write that was sent after the cutoff has been overwritten here.
+  std::chrono::nanoseconds cutoff_age{};
+  // Another client's write, which started at least kMinOverwriteDelay after the cutoff, has succeeded here.
+  bool is_certain = false;
+};
+inline constexpr std::chrono::milliseconds kOverwriteAgeUnit{1};
+inline constexpr std::chrono::milliseconds kMinOverwriteDelay{250};
+uint32_t encode_overwrite_state(OverwriteAge overwrite);
+std::optional<OverwriteAge> decode_overwrite_state(uint32_t state);
 
 enum class Readiness : uint8_t {
   kUnable,   // More than p members are lost to this controller, or its takeover is blocked.

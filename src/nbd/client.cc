@@ -118,6 +118,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     export_ = *negotiated;
     uses_structured_replies_ = options.uses_block_status;
     confirm_probe_ = std::move(options.confirm_probe);
+    is_unsettled_ = std::move(options.is_unsettled);
     channel_.set_watcher(*this);
     loop_.schedule_batch(*this);
     co_return Status();
@@ -140,7 +141,8 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     uint16_t buffer_index = 0;
     for (const ByteRange& range : ranges) {
       Part& part = submission.parts.emplace_back();
-      part.header.flags = request.force_unit_access ? nbd::kCmdFlagFua : 0;
+      part.header.flags =
+          (request.force_unit_access ? nbd::kCmdFlagFua : 0) | (request.lists_overwrites ? nbd::kCmdFlagOverwrites : 0);
       part.header.type = static_cast<uint16_t>(request.command);
       part.header.cookie = first_cookie | uint64_t{submission.parts.size() - 1} << 32;
       part.header.offset = range.offset;
@@ -370,7 +372,8 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
     while (!probe_answers_.empty() && probe_answers_.front().output_end_position <= output_.get_sent_position())
       probe_answers_.pop_front();
     ProbeAnswer& answer = probe_answers_.emplace_back();
-    answer.header = {.type = static_cast<uint16_t>(nbd::kCommandProbeAnswer),
+    answer.header = {.flags = is_unsettled_ && is_unsettled_() ? nbd::kCmdFlagUnsettled : 0,
+                     .type = static_cast<uint16_t>(nbd::kCommandProbeAnswer),
                      .cookie = read_header_field<nbd::Probe>().token};
     output_.append_bytes(nbd::make_iovec(nbd::view_bytes(answer.header)));
     answer.output_end_position = output_.get_end_position();
@@ -449,6 +452,7 @@ class NbdClient::Connection final : public std::enable_shared_from_this<Connecti
   uint16_t request_serial_ = 0;
   bool uses_structured_replies_ = false;
   std::function<bool()> confirm_probe_;
+  std::function<bool()> is_unsettled_;
   std::deque<ProbeAnswer> probe_answers_;  // Their headers are in output_.
 
   MessageHeader header_;

@@ -44,6 +44,7 @@ struct NbdRequest {
   std::span<const ByteRange> ranges;
   // For kBlockStatus, which needs NbdClientOptions::uses_block_status: gets the extents of its context.
   std::vector<nbd::BlockDescriptor>* descriptors = nullptr;
+  bool lists_overwrites = false;  // For kBlockStatus: sets kCmdFlagOverwrites.
 };
 
 struct NbdClientOptions {
@@ -59,6 +60,8 @@ struct NbdClientOptions {
   // If set, the client negotiates probes (attachment_option.h). It answers one if this returns true, and otherwise
   // resets the connection. It must not use the client.
   std::function<bool()> confirm_probe;
+  // Optional. An answer has kCmdFlagUnsettled if this returns true.
+  std::function<bool()> is_unsettled{};
   // Optional. It precedes the options that concern the export, and its error ends the handshake.
   std::function<Task<Status>(nbd::ClientHandshake&)> check_server{};
 };

@@ -31,6 +31,11 @@ struct NbdBitmapExtent {
   bool is_dirty = false;
 };
 
+struct NbdOverwriteExtent {
+  uint64_t length = 0;
+  std::optional<nbd::OverwriteAge> overwrite{};
+};
+
 struct NbdExportProperties {
   bool is_read_only = false;
   // A flush on one connection covers the completed writes of all.
@@ -126,6 +131,10 @@ class NbdExport {
   virtual Task<Result<std::vector<NbdBitmapExtent>>> read_bitmap(std::string /*name*/, uint64_t /*offset*/,
                                                                  uint64_t /*length*/) {
     co_return absl::InvalidArgumentError("this export has no bitmaps");
+  }
+  // The same for nbd::kCmdFlagOverwrites.
+  virtual Result<std::vector<NbdOverwriteExtent>> list_overwrites(uint64_t /*offset*/, uint64_t /*length*/) {
+    return absl::InvalidArgumentError("this export tracks no overwrites");
   }
 
   // Zero-copy reads. If the result has parts, the server awaits prepare_direct_read() instead of read_bytes(), and then

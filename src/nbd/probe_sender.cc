@@ -26,7 +26,9 @@ bool ProbeSender::try_send_probe() {
 
 bool ProbeSender::try_take_answer(const RequestHeader& header) {
   if (!session_.answers_probes || header.get_command() != kCommandProbeAnswer) return false;
-  if (header.cookie <= last_token_) answered_token_ = std::max<uint64_t>(answered_token_, header.cookie);
+  if (header.cookie > last_token_) return true;
+  answered_token_ = std::max<uint64_t>(answered_token_, header.cookie);
+  if ((header.flags & kCmdFlagUnsettled) == 0) settled_token_ = std::max<uint64_t>(settled_token_, header.cookie);
   return true;
 }
 

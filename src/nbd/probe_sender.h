@@ -26,6 +26,7 @@ class ProbeSender {
   size_t take_prefix_length() { return std::exchange(prefix_length_, 0); }
 
   bool is_awaiting_answer() const { return answered_token_ < last_token_; }
+  uint64_t get_settled_token() const { return settled_token_; }
   // Returns false if `header` is that of a request. It may be called several times for one answer.
   bool try_take_answer(const RequestHeader& header);
 
@@ -41,6 +42,7 @@ class ProbeSender {
   size_t prefix_length_ = 0;
   uint64_t last_token_ = 0;
   uint64_t answered_token_ = 0;
+  uint64_t settled_token_ = 0;  // Of the last answer without kCmdFlagUnsettled.
   std::deque<QueuedProbe> queued_probes_;
 };
 

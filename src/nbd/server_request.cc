@@ -21,6 +21,10 @@ uint32_t encode_state(const NbdBitmapExtent& extent) {
   return extent.is_dirty ? kStateDirty : 0;
 }
 
+uint32_t encode_state(const NbdOverwriteExtent& extent) {
+  return extent.overwrite ? encode_overwrite_state(*extent.overwrite) : 0;
+}
+
 Task<Status> complete_immediately() {
   co_return Status();
 }
@@ -81,7 +85,7 @@ uint16_t ServerRequest::get_allowed_flags() const {
       return kCmdFlagFua | kCmdFlagNoHole |
              (session_.export_handle->get_properties().supports_fast_zero ? kCmdFlagFastZero : 0);
     case Command::kBlockStatus:
-      return kCmdFlagFua | kCmdFlagReqOne;
+      return kCmdFlagFua | kCmdFlagReqOne | (session_.answers_probes ? kCmdFlagOverwrites : 0);
     default:
       return kCmdFlagFua;
   }
@@ -179,7 +183,9 @@ Task<Status> ServerRequest::query_block_status() {
   NbdExport& target = *session_.export_handle;
   for (size_t index = 0; index < session_.meta_contexts.size(); ++index) {
     const std::string& context = session_.meta_contexts[index];
-    if (context == kAllocationContext) {
+    if ((header_.flags & kCmdFlagOverwrites) != 0) {
+      ECVOL_CO_RETURN_IF_ERROR(append_status_chunk(index, target.list_overwrites(header_.offset, header_.length), 0));
+    } else if (context == kAllocationContext) {
       const auto extents = co_await target.get_allocation(header_.offset, header_.length);
       ECVOL_CO_RETURN_IF_ERROR(append_status_chunk(index, extents, 0));
     } else {

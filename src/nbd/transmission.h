@@ -82,6 +82,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   void finish_on_owner_thread() override;
   uint64_t get_sent_position() const override { return probes_.get_sent_position(); }
   uint64_t query_acknowledged_position() override;
+  uint64_t get_settled_position() const override { return probes_.get_settled_token(); }
   bool send_probe() override;
   void send_early_probe() override;
   bool poll_peer_closed() override;

@@ -207,8 +207,8 @@ def read_packed_text(reader):
 def read_attachment(reader):
     return reader.read_record(
         "id state", "host_name machine_id boot_id pid start_time", "guest", "addresses", "is_name_holder",
-        id=read_packed_text, host_name=FieldReader.read_bytes, machine_id=read_packed_text, boot_id=read_packed_text,
-        guest=read_packed_text, addresses=make_list_reader(FieldReader.read_bytes))
+        "is_repeatable", id=read_packed_text, host_name=FieldReader.read_bytes, machine_id=read_packed_text,
+        boot_id=read_packed_text, guest=read_packed_text, addresses=make_list_reader(FieldReader.read_bytes))
 
 
 def read_reader_host(reader):

@@ -104,6 +104,7 @@ struct StoredAttachment : Attachment {
     archive.visit_required(3, packed_guest);
     archive.visit_required(4, self.addresses);
     archive.visit_required(5, self.is_name_holder);
+    archive.visit_ignorable(6, self.is_repeatable);
   }
 };
 

@@ -47,6 +47,8 @@ struct Attachment {
   bool is_name_holder = false;           // The process has opened the volume by its current name alone (V6).
   // A reader's entry only prevents the deletion of the volume. It excludes no client, and is never revoked.
   bool is_read_only = false;
+  // On a shared volume: no other client has overwritten a write that the agent may still repeat (O2).
+  bool is_repeatable = false;
 };
 
 using AttachmentList = std::vector<Attachment>;  // Those that may write are in the order of their creation.
