@@ -1,6 +1,6 @@
 # A closed connection's write overwrote a newer one behind a proxy
 
-**Closed in 5.0.0 by [attachments](../attachments.md).** The agent replaces HAProxy, and answers a probe only while its client's socket is open (`test_write_in_transit_overwrites_another_host_only_while_its_client_lives`). No connection of a shared volume is closed for a conflict any more. What remains behind other proxies is a limit; `../attachments.md` has the argument. The rest of this file describes the deleted rule and its tests.
+**Closed in 5.0.0 by [attachments](../attachments.md).** The agent replaces HAProxy, and answers a probe only while its client's socket is open (`test_write_in_transit_overwrites_another_host_only_while_its_client_lives`). No connection of a shared volume is closed for a conflict any more. [What remains behind other proxies](late-write-behind-another-proxy.md) is open. The rest of this file describes the deleted rule and its tests.
 
 **Found by** the authors, who documented it as a limit. An independent tester (a model) of the clients showed it with a relay that adds 300 ms.
 

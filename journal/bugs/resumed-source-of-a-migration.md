@@ -10,6 +10,32 @@ If it writes, it revokes the source, and continues on a disk that another copy o
 **Cause.** Both attachments are active until the destination's first write, because the controller cannot see the switch-over. No hook of libvirt runs at that moment, QEMU reads the disk
 before it, and an idle guest sends nothing after it. Revoking the source earlier would stop the guest of every cancelled migration.
 
+**Failed attempt.** The plan was to refuse one of the two guests once both have been seen to run. To find that sign, QEMU 7.2's `nbd_send_request` was traced through a migration with
+`late-block-activate`, after which both sides got `cont`. Both then reported `running`.
+
+| Phase | Raw disk | qcow2 image |
+|---|---|---|
+| The source writes before the switch-over | A write | Writes and flushes |
+| The source at the switch-over | A flush | Flushes |
+| The destination at the switch-over | Nothing | Nothing |
+| The destination at `cont` | Nothing | The five reads that it has also sent at its start |
+| The source at `cont` | Nothing | Flushes, and the same five reads |
+
+Each candidate rule was checked against those traces, and none was built.
+
+| Rule | Why it fails |
+|---|---|
+| The destination's first read revokes the source | It reads at its start, before any memory is copied. |
+| A write of the source after a read of the destination revokes the destination | That is every migration of a guest that writes, and the guest would be lost after a successful switch-over. |
+| The same, but only for a block that the destination has read | It reads qcow2's tables at its start, and the source changes them. It also misses the blocks in the guest's cache. |
+| After libvirt's `started` hook, the destination's first request revokes the source | It ends the tested trace. It does not help if the source writes first, which an idle destination leaves any time for, so `--suspend` would still be needed. |
+
+**No rule on requests can cover a raw disk.** In one run a guest flushes and writes while its memory is copied, the migration ends, and the destination writes. In another the flush is that of the switch-over, the
+write is the resumed source's, and the destination writes. Agents and controller see the same requests, for any delays. The last write must succeed in the first run, and fail in the second.
+
+**Left to try.** The sign must come from outside the guest's disks. QEMU reads a qcow2 header inside `cont`, before the guest runs, so a small qcow2 node on an export of the agent could take all volumes at that
+moment. It would need a `qemu:commandline` element in every domain.
+
 **Avoidance.** `virsh migrate --suspend`, and `virsh resume` on the destination only after success, as in `docs/vm-hosts.md`. Then only one of the two ever runs.
 
 **Test.** `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` is an expected failure.
