@@ -37,6 +37,8 @@ Making such a volume read-only was rejected, because guests have been moved by a
 That first write takes the ordinary reservation, or fails. A restored volume must not fail it, so there the restored snapshot becomes a bookmark. Doing that at the end of the restore was rejected:
 a manual chain of sends to a second site looks the same, and would have been left without snapshots.
 
+Marking every target as received was a wrong guess: it [took the reservation of a live volume](bugs/restore-leaves-a-volume-unwritable.md). A target that clients write now stays an ordinary volume.
+
 ## Sends that 5.0.0 has interrupted
 
 Their note may be stale, because a rollback kept it. Such a volume is closed unless a guest is attached, and its send continues only if each changed block equals the base or the interrupted snapshot. The copy then writes only what is missing.

@@ -81,7 +81,8 @@ Task<Result<Json>> create_snapshots(Controller& controller, SnapshotSelector sel
       if (!volume.attributes.contains(kTemplateAttribute) && !is_partial_copy(volume.attributes, volume.attachments))
         selector.volumes.push_back(volume.identity);
     }
-    if (selector.volumes.empty()) co_return absl::NotFoundError("the set has no volume that is not a template");
+    if (selector.volumes.empty())
+      co_return absl::NotFoundError("the set has no volume that is not a template or a partial copy");
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await controller.create_snapshots(selector.name, selector.volumes, std::time(nullptr)));
   const Result<std::vector<VolumeInfo>> volumes = co_await list_selected_volumes(controller, selector.volumes);

@@ -103,7 +103,7 @@ def test_forced_send_refuses_a_shared_volume_with_a_direct_client(cluster, vault
 def test_snapshot_of_the_target_does_not_stop_a_verification(cluster, vault):
     _, content = create_filled_volume(cluster, "db", 4 * MIB)
     cluster.run_admin("snapshot", "create", "first", "db")
-    with run_slow_command(cluster, vault, "verifying", "send", "db/first", bandwidth="1MiB"):
+    with run_slow_command(cluster, vault, "verifying", "send", "db/first", bandwidth="512KiB"):
         wait_until(lambda: run_json(vault, "volume", "show", "db")["snapshots"], "the pending snapshot")
     vault.run_admin("snapshot", "create", "hourly", "db")
     assert "not verified" in get_send_error(vault, cluster, "db/send.incomplete", "--volume", "copy")
