@@ -141,7 +141,7 @@ class DiskGrower {
   // The agent refuses a plain name that the guest's volume has lost. The label comes second, because the worker of a
   // guest that has run since release 5.0.0 refuses that.
   Status add_node() {
-    const Status status = run_qmp("blockdev-add", node_options_).status();
+    Status status = run_qmp("blockdev-add", node_options_).status();
     const std::string export_name = node_options_.at("export");
     if (status.ok() || export_name.find_first_of("@+") != std::string::npos) return status;
     node_options_["export"] = export_name + "+" + kSameVolumeLabel;

@@ -364,9 +364,9 @@ Duration Standby::get_preemption_backoff() const {
 // The standby never judges for itself whether a running controller can serve: its view of the disks is older, and its
 // network may be worse.
 bool Standby::should_take_over(const Superblock& newest, const Activity& activity) {
-  const Layout& layout = newest.layout;
   // A takeover that cannot write those disks would only depose the controller, and leave its clients without replies.
   const BitMask unusable = activity.slow | BitMask{newest.checkpoint.failing_members};
+  const Layout& layout = newest.layout;
   BitMask usable = activity.live - unusable;
   for (const uint32_t member : layout.get_all_members()) {
     if (newest.checkpoint.slots[member].is_out_of_sync) usable.erase(member);
