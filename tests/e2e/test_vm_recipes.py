@@ -311,6 +311,20 @@ def test_shared_volume_moves_only_without_other_clients(clusters, host, start_cl
     assert not run_json(clusters[1], "volume", "show", "data")["is_single_writer"]
 
 
+def test_image_with_an_internal_snapshot_does_not_move(host):
+    host.run_commands('virsh destroy vm1 --graceful && qemu-img snapshot -c monday "$(get_uri data)" && virsh start vm1')
+    assert "internal snapshots" in host.try_commands("move_disk data vdb").stdout
+    assert "monday" in host.run_commands('qemu-img snapshot -l "$(get_uri data | sed s/?/+ro?/)"')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old volume has no holder after the switch")
+def test_old_volume_takes_no_write_after_the_switch(host):
+    write = 'qemu-io -f raw -c "write 0 4k" "$(get_uri vm1-root)"'
+    output = host.run_commands(f'ecvol() {{ [[ $* != *--read-only ]] || {write}; command ecvol "$@"; }}; '
+                               "move_disk vm1-root vda")
+    assert "wrote" not in output
+
+
 def test_migration_admits_the_disks_of_two_sets(hosts):
     hosts[0].run_commands("move_disk data vdb")
     write_disks(hosts[0], 1)
