@@ -77,6 +77,32 @@ TEST(SnapshotContentTest, HungSectorsFailTheWriteInTimeAndKeepTheBlocks) {
   set.verify_volumes();
 }
 
+// The parameter is the number of damaged rows in each of the log's two extents. The fourth has the key block.
+class DamagedLogTakeoverTest : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Rows, DamagedLogTakeoverTest, testing::Values(3, 4));
+
+TEST_P(DamagedLogTakeoverTest, WriteEndsInTime) {
+  SnapshotSet set;
+  set.create_snapshot(set.volume, "s");
+  // The log allocates its second extent ahead.
+  set.require_ok(set.write_blocks(set.volume, 0, 10));
+  set.wait_until_destaged();
+  const uint64_t first_row_block = set.find_key_blocks().at(0).disk_block - 3;
+  set.crash_controller();
+  for (SimulatedDisk& disk : set.get_cluster().get_disks()) {
+    for (const uint64_t first_block : {first_row_block, first_row_block + 4})
+      disk.add_read_fault(first_block, GetParam(), {.delay = 100ms});
+  }
+  set.restart_controller();
+  const SnapshotSet::PendingStatus write = set.start_write(set.volume, 20);
+  set.run_for(set.get_cluster().get_reply_bound());
+  ASSERT_TRUE(write->has_value());
+  EXPECT_TRUE(write->value().ok() || GetParam() == 4) << write->value();
+  end_damage(set);
+  set.require_ok(set.write_blocks(set.volume, 20));
+  set.verify_volumes();
+}
+
 TEST(SnapshotContentTest, BadBlockThatHasAKeyFailsNoWrite) {
   SnapshotSet set;
   set.create_snapshot(set.volume, "s");

@@ -46,7 +46,10 @@ Task<Status> UndoLog::wait_until_permitted(RequestDeadline deadline) {
 
 Task<Status> UndoLog::wait_for_keys(const bool& is_ready, RequestDeadline deadline) {
   const auto is_finished = [&] { return is_ready || is_dropped_ || context_.scope.is_stopped(); };
-  const auto is_blocked = [this] { return are_keys_blocked_ || services_.sessions.has_excess_loss(); };
+  const auto is_blocked = [&] {
+    deadline.add_blockage(load_blockage_.get_time());
+    return are_keys_blocked_ || services_.sessions.has_excess_loss();
+  };
   if (co_await services_.sessions.wait_for_request(changed_, is_finished, deadline, is_blocked) &&
       !context_.scope.is_stopped()) {
     co_return Status{};
@@ -85,7 +88,9 @@ Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64
   const uint64_t first_index = cursor.get_key_block_index();
   const uint64_t end_index = key_count ? divide_rounding_up(*key_count, kUndoKeysPerBlock) : count_possible_blocks();
   std::vector<uint64_t> addresses;
-  const uint64_t max_count = std::clamp(first_index, kMinScanKeyBlockCount, kMaxScanKeyBlockCount);
+  // Writes wait for the scan that finds the last block, so it avoids the rows of slots, which may be damaged.
+  const uint64_t min_count = last_block != nullptr ? 1 : kMinScanKeyBlockCount;
+  const uint64_t max_count = std::clamp(first_index, min_count, kMaxScanKeyBlockCount);
   for (uint64_t index = first_index; index < std::min(end_index, first_index + max_count); ++index)
     addresses.push_back(get_key_block_address(layout, extent, index));
   std::vector<Block> blocks(addresses.size());
@@ -157,7 +162,7 @@ Task<Result<bool>> UndoLog::retry_during_outage(absl::FunctionRef<Task<Result<bo
 Task<Status> UndoLog::load_extent(UndoPosition& cursor, KeyBlock* last_block, uint64_t max_key_block_count) {
   const auto insert_block = [this](uint64_t block, UndoEntry) { restore_saved_block(block); };
   const auto scan_some_keys = [&] {
-    return scan_keys(cursor, std::nullopt, insert_block, context_.get_io_deadline(), last_block);
+    return scan_keys(cursor, std::nullopt, insert_block, get_load_deadline(), last_block);
   };
   while (cursor.get_key_block_index() < max_key_block_count) {
     const Result<bool> is_finished = co_await retry_during_outage(scan_some_keys);
@@ -176,7 +181,7 @@ Task<Result<uint64_t>> UndoLog::find_unused_block(uint64_t begin, uint64_t end,
     for (uint64_t index = begin + stride - 1; index < end; index += stride) addresses.push_back(get_address(index));
     std::vector<Block> blocks(addresses.size());
     const auto store_block = [&](size_t index, const Block& block) { blocks[index] = block; };
-    const Status status = co_await services_.lane.read_blocks(addresses, store_block, context_.get_io_deadline());
+    const Status status = co_await services_.lane.read_blocks(addresses, store_block, get_load_deadline());
     for (const Block& block : blocks) {
       if (!block) co_return status;
       if (!is_used(begin + stride - 1, block)) {
@@ -232,7 +237,7 @@ Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
                              head_block_.get_key_count() == 0;
     if (is_searched)
       status = (co_await retry_during_outage([&] { return search_extent_end(cursor, head_block_); })).status();
-    if (!status.ok() && !may_waste_space_ && !co_await is_key_block_lost(cursor, context_.get_io_deadline())) {
+    if (!status.ok() && !may_waste_space_ && !co_await is_key_block_lost(cursor, get_load_deadline())) {
       set_keys_blocked();
       if (!co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval)) co_return;
       ++extent_index;

@@ -110,6 +110,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // Returns whether the extent has no further key. `last_block` gets the last block with a key.
   Task<Result<bool>> scan_keys(UndoPosition& cursor, std::optional<uint64_t> key_count, KeyConsumer consumer,
                                RequestDeadline deadline, KeyBlock* last_block = nullptr);
+  RequestDeadline get_load_deadline() { return {context_.get_io_deadline(), &load_blockage_}; }
   Task<Result<bool>> retry_during_outage(absl::FunctionRef<Task<Result<bool>>()> step);
   // Adds the keys of the cursor's extent to `saved_blocks_`, until its end or until `max_key_block_count`.
   Task<Status> load_extent(UndoPosition& cursor, KeyBlock* last_block, uint64_t max_key_block_count = UINT64_MAX);
@@ -134,6 +135,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   std::deque<QueuedRequest> queued_requests_;
   UndoPosition committed_end_;  // As of the last has_uncommitted_keys(). Earlier extents never change.
   SavedBlocks saved_blocks_;
+  BlockageRecord load_blockage_;  // Damage that holds the load up holds its waiters up too.
   UndoIndex index_;
   UndoPosition index_end_;
   TimePoint index_use_time_;
