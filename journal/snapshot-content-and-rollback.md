@@ -31,6 +31,9 @@ A wrong guess: that every bad block is poison after a discard. Two of 1,500 seed
 | Index one range of blocks at a time | Not built. Each range reads all logs again. |
 | **Stream the logs, with a bitmap of the blocks that were seen** | Chosen. It takes 30 MiB for each TB, and reads the copies in their stored order. |
 
+The rollback of 7 × 64 GiB of trims, with one block of data in each extent, had 395 of 481 GB left after about 11 minutes. Each restored block had allocated its extent again, and the other keys then wrote zeros over zeros.
+With those skipped, it took 71 s at 1 ms of disk latency, and the controller's peak was 1.3 GiB. A rollback of that much data was not measured.
+
 ## The end of a log after a takeover
 
 One extent of 80 MiB holds 10 million keys without copies, and writes waited 6 s for its scan. Continuing in a new extent would spend reserved space at each takeover.
