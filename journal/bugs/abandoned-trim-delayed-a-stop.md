@@ -7,5 +7,6 @@
 **Cause.** Nothing ended the copy of the old content. Reconnections and evictions wait for a running write in the same way.
 
 **Fix.** When the server closes a connection, or its client leaves without `NBD_CMD_DISC`, its trims stop before their next part and change nothing. The keys stay, so a repetition continues there. The same stop took 5.2 s.
+A second independent test showed that 16 queued trims of a clone block `volume evict` for over 30 s without any snapshot. So trims and zero writes that wait for their turn end too, and a committed trim finishes in the background.
 
-**Tests.** `TrimSaveTest.CancelledTrimStopsAfterItsPartAndChangesNothing` and `test_trim_of_a_lost_connection_stops_and_changes_nothing`.
+**Tests.** `TrimSaveTest.CancelledTrimStopsAfterItsPartAndChangesNothing`, `CloneTrimCancellationTest` and `test_trim_of_a_lost_connection_stops_and_changes_nothing`.

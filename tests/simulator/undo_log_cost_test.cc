@@ -11,11 +11,12 @@ class LargeLogSet : public TestSet {
 
   static ClusterOptions enlarge_extents(ClusterOptions options, uint64_t extent_count) {
     options.format.extent_stripe_count = 32;
-    options.stripe_area_size = (extent_count + 40) * 256 * kKiB;
+    options.stripe_area_size = extent_count * 256 * kKiB;
     return options;
   }
-  explicit LargeLogSet(uint64_t extent_count, const ClusterOptions& options = SnapshotSet::make_options())
-      : TestSet(enlarge_extents(options, extent_count)) {
+  explicit LargeLogSet(uint64_t extent_count, const ClusterOptions& options = SnapshotSet::make_options(),
+                       uint64_t spare_extent_count = 40)
+      : TestSet(enlarge_extents(options, extent_count + spare_extent_count)) {
     require_ok(call(get_controller().create_volume("db", extent_count * kExtentBlockCount * kBlockSize)));
     // The set has no space for a copy of the whole volume.
     require_ok(call(get_controller().set_snapshot_reserve("db", 0)));
@@ -185,6 +186,37 @@ TEST(TrimSaveTest, CancelledTrimStopsAfterItsPartAndChangesNothing) {
     ASSERT_EQ(set.read_first_byte("after", index * LargeLogSet::kExtentBlockCount), 1) << index;
   // Another handle's trim is not cancelled.
   set.trim_extents(0, kExtentCount);
+}
+
+// The parameter is the blocks of each trim. A short one takes turns in the lane, and a long one in the volume.
+class CloneTrimCancellationTest : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(BlockCounts, CloneTrimCancellationTest, testing::Values(64, 1024));
+
+TEST_P(CloneTrimCancellationTest, QueuedTrimsEndWithoutEffect) {
+  constexpr uint64_t kTrimCount = 16;
+  constexpr uint64_t kStride = 1024;
+  constexpr Duration kRecordDelay = 5ms;
+  constexpr uint64_t kExtentCount = kTrimCount * kStride / LargeLogSet::kExtentBlockCount;
+  LargeLogSet set(kExtentCount, SnapshotSet::make_options(), /*spare_extent_count=*/kExtentCount + 40);
+  set.require_ok(set.call(set.get_controller().freeze_volume("db")));
+  set.require_ok(set.call(set.get_controller().clone_volume("db", {"clone"})));
+  const std::shared_ptr<Volume> handle = set.call(set.get_controller().open_volume("clone")).value();
+  set.set_delay_function(
+      [&](const OperationInfo& info) { return set.is_data_record_write(info) ? kRecordDelay : Duration(); });
+  std::vector<Task<Status>> tasks;
+  for (uint64_t index = 0; index < kTrimCount; ++index)
+    tasks.push_back(handle->write_zeroes(index * kStride * kBlockSize, GetParam() * kBlockSize));
+  tasks.push_back(call_later(6 * kRecordDelay, [&] { handle->cancel_trims(); }));
+  const TimePoint start_time = set.get_scheduler().get_time();
+  const std::vector<Status> results = set.get_scheduler().run_task(run_all(std::move(tasks)));
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, 16 * kRecordDelay);
+  set.set_delay_function(nullptr);
+  EXPECT_THAT(results, testing::Contains(Status()).Times(testing::AllOf(testing::Gt(1U), testing::Lt(kTrimCount))));
+  std::vector<uint8_t> content(kBlockSize);
+  for (uint64_t index = 0; index < kTrimCount; ++index) {
+    set.require_ok(set.call(handle->read_bytes(index * kStride * kBlockSize, content)));
+    EXPECT_EQ(content.front(), results[index].ok() ? 0 : 1) << index;
+  }
 }
 
 }  // namespace

@@ -89,8 +89,8 @@ class Volume {
   // Serves TRIM too. `length` is unlimited. Extents that are zeroed whole become unallocated a moment later,
   // unless a template has data in them.
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration = {}) = 0;
-  // Nobody waits for this handle's replies any more. Its trims that are still copying old content for a snapshot, and
-  // later ones, may fail with kAborted and no effect.
+  // Nobody waits for this handle's replies any more. Its trims and zero writes that have not taken effect yet, and
+  // later ones, may fail with kAborted.
   virtual void cancel_trims() {}
   // Runs that cover the range exactly.
   virtual Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length) = 0;

@@ -100,7 +100,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> read_bytes(uint64_t offset, MutableBytes buffer, Duration queue_duration);
   // `block` is null, or its bytes are `data`.
   Task<Status> write_bytes(uint64_t offset, Bytes data, Duration queue_duration, const Block* block = nullptr);
-  // Once `is_cancelled` is set, a trim that is still saving its old content fails with kAborted, and changes nothing.
+  // Once `is_cancelled` is set, the request fails with kAborted if it still waits to take effect, and returns without
+  // waiting for its zeros if it has committed.
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, Duration queue_duration,
                             const std::atomic<bool>* is_cancelled = nullptr);
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length);
@@ -179,6 +180,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     std::optional<VolumeBlockRange>
         skipped_blocks{};                    // The whole blocks of a trim, whose partial blocks this write zeroes.
     RequestDeadline deadline = kNoDeadline;  // Of the request, if it has waited before this write.
+    const std::atomic<bool>* is_cancelled = nullptr;  // See write_zeroes().
   };
   struct WriteWaiters {
     Notifier changed;
@@ -186,6 +188,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   };
   // A write from its arrival until it has committed or can no longer commit.
   struct WriteEntry {
+    Status check_cancellation() const {
+      return is_cancelled != nullptr && *is_cancelled ? absl::AbortedError("the zero write is cancelled") : Status();
+    }
+
     VolumeBlockRange blocks;  // Of the volume.
     WriteKind kind = WriteKind::kData;
     WriteOrder order;

@@ -35,7 +35,7 @@ Task<Status> VolumeState::write_zeroes(uint64_t offset, uint64_t length, Duratio
       (!trim.has_partial_blocks() && get_whole_extent_blocks(trim.blocks).get_count() != 0)) {
     co_return co_await trim_range(trim, deadline, is_cancelled);
   }
-  co_return co_await write_range(offset, length, {.deadline = deadline}, entries_.end());
+  co_return co_await write_range(offset, length, {.deadline = deadline, .is_cancelled = is_cancelled}, entries_.end());
 }
 
 VolumeBlockRange VolumeState::get_extent_blocks(uint64_t volume_extent) const {
@@ -120,9 +120,10 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline_time, 
   for (std::optional<uint64_t> cut_count; std::exchange(cut_count, cut_count_) != cut_count_;) {
     if (!undo_logs_.empty()) ECVOL_CO_RETURN_IF_ERROR(co_await save_trimmed_blocks(entry, deadline));
     // The catalog stores one trim for each volume, so an undecided one blocks this one at any offset.
-    if (!co_await wait_for_writes(changed_, [this] { return !is_trimming_ && !is_cut_prepared_; }, deadline,
-                                  {0, UINT64_MAX}))
+    const auto has_turn = [&] { return (!is_trimming_ && !is_cut_prepared_) || !entry->check_cancellation().ok(); };
+    if (!co_await wait_for_writes(changed_, has_turn, deadline, {0, UINT64_MAX}))
       co_return context_.make_wait_error("an earlier trim");
+    ECVOL_CO_RETURN_IF_ERROR(entry->check_cancellation());
   }
   ECVOL_CO_RETURN_IF_ERROR(check_range(0, 0, false));
   if (services_.sessions.is_refusing_waits()) co_return context_.make_wait_error("the journal");
@@ -134,7 +135,8 @@ Task<Status> VolumeState::trim_range(StoredTrim range, TimePoint deadline_time, 
   context_.scope.get_tasks().spawn(run_trim(shared_from_this(), trim_entry, trim));
   const auto has_ended = [&] {
     return trim->state == TrimState::kRefused || trim->state == TrimState::kAborted ||
-           trim->state == TrimState::kFinished;
+           trim->state == TrimState::kFinished ||
+           (trim->state == TrimState::kCommitted && !entry->check_cancellation().ok());
   };
   co_await wait_for_writes(changed_, has_ended, deadline);
   if (trim->state == TrimState::kRefused) {
