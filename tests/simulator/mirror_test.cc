@@ -39,6 +39,17 @@ class MirrorTest : public testing::Test {
     return block;
   }
 
+  void connect_incomplete_former_disk() {
+    // The cap keeps both disks of member 0 incomplete.
+    set_.remove_member(0);
+    set_.fill_volume(volume_);
+    set_.wait_until_destaged();
+    set_.require_ok(set_.get_controller().set_pacer_options({.max_bytes_per_second = 1}));
+    set_.replace_member(0);
+    original_.power_on();
+    set_.wait_for_session(original_);
+  }
+
   SimulatedDisk& copy_while_p_are_dead() {
     for (const uint32_t member : {1, 2}) set_.remove_member(member);
     return set_.replace_member(0);
@@ -239,14 +250,7 @@ TEST_F(MirrorTest, SlowFormerDiskHoldsNoTail) {
 }
 
 TEST_F(MirrorTest, ForceReusesAConnectedFormerDisk) {
-  // The cap keeps both disks of member 0 incomplete.
-  set_.remove_member(0);
-  set_.fill_volume(volume_);
-  set_.wait_until_destaged();
-  set_.require_ok(set_.get_controller().set_pacer_options({.max_bytes_per_second = 1}));
-  set_.replace_member(0);
-  original_.power_on();
-  set_.wait_for_session(original_);
+  connect_incomplete_former_disk();
   const std::string address = cluster_.get_address(original_);
   EXPECT_NE(set_.call(set_.get_controller().replace_disk(1, address, {})), Status());
   ASSERT_EQ(set_.get_status().members[0].former_address, address);
@@ -254,6 +258,15 @@ TEST_F(MirrorTest, ForceReusesAConnectedFormerDisk) {
   set_.require_ok(set_.get_controller().set_pacer_options({}));
   wait_for_primary(set_, 1, original_);
   set_.verify_volumes();
+}
+
+TEST_F(MirrorTest, ForceKeepsAFormerDiskIfAMemberHasJustFallenSilent) {
+  connect_incomplete_former_disk();
+  set_.remove_member(1);
+  set_.get_disk(2).set_paused(true);
+  EXPECT_THAT(get_message(set_.call(set_.get_controller().replace_disk(1, source_address_, {.force = true}))),
+              testing::HasSubstr("no redundancy is left"));
+  EXPECT_EQ(set_.get_status().members[0].former_address, source_address_);
 }
 
 enum class Victim : uint8_t { kSource, kTarget, kController };

@@ -54,6 +54,8 @@ Task<Status> check_claimable(MemberTable& table, DiskHandle& disk, ClaimOptions 
 // A former disk would otherwise get a new session, which preempts the claim.
 Task<Status> release_former_disk(MemberTable& table, DiskHandle& disk, ClaimOptions& options) {
   const Result<Superblock> superblock = co_await disk.read_superblock();
+  // A member that died a moment ago is no redundancy.
+  if (superblock.ok() && table.find_slot(*superblock)) co_await table.confirm_sessions();
   const std::optional<uint32_t> slot = superblock.ok() ? table.find_slot(*superblock) : std::nullopt;
   if (!slot || table.state.slots[*slot].role != SlotRole::kFormer ||
       !table.is_current_disk(table.state.slots[*slot], *superblock)) {
