@@ -191,7 +191,9 @@ Task<Result<Controllers::Answer<T>>> Controllers::ask_addresses(SearchOptions se
   Result<T> result = co_await state->run_attempts(std::move(attempt), check_end);
   const Candidate* const winner = state->get_winner();
   if (winner == nullptr) {
-    if (get_time() >= search.deadline || absl::IsFailedPrecondition(result.status())) silent_set_uuids_.insert(uuid);
+    // A search beside a connected controller is expected to find no other.
+    const bool has_missed_deadline = get_time() >= search.deadline && search.excluded_address.empty();
+    if (has_missed_deadline || absl::IsFailedPrecondition(result.status())) silent_set_uuids_.insert(uuid);
     co_return result.status();
   }
   const std::string address = format_host_port(winner->address);
