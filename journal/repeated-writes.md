@@ -36,6 +36,7 @@ The 250 ms also separate the two cases that look alike. A write that was sent af
 One of the two holds as long as the query's round trip and the clocks' drift, 2% in either direction, stay below 250 ms.
 
 The stored flag means *repeatable*, not *overwritten*. Absent fields take no space, so clearing it succeeds in a full volume table, and an attachment that an older controller made is not trusted.
+At first only the attachments of a shared volume got it. An independent test by a model then saw `EIO` in a failover after `volume set --shared`, so each attachment of an agent now has it, for 3 bytes.
 
 ## Costs
 

@@ -113,7 +113,7 @@ Result<AccessEffects> handle_event(const AccessState& state, const AttachEvent& 
   requested.is_name_holder = !event.plain_name.empty() && event.plain_name == state.volume_name;
   if (!event.plain_name.empty() && !requested.is_name_holder && !event.is_name_inherited)
     return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", event.plain_name);
-  requested.is_repeatable = state.is_shared && !requested.is_manual() && !requested.is_read_only;
+  requested.is_repeatable = !requested.is_manual() && !requested.is_read_only;
   AttachmentList attachments = state.attachments;
   const auto is_same_use = [&](const Attachment& attachment) {
     return !requested.is_manual() && attachment.process == requested.process &&

@@ -153,6 +153,18 @@ def test_write_that_had_no_effect_is_repeated_whole(cluster, start_lossy_client,
     assert other_client.read_values(0, MIB) == [value]
 
 
+def test_write_of_a_holder_from_before_the_volume_was_shared_is_repeated(cluster, start_lossy_client):
+    cluster.run_admin("volume", "set", "db", "--single-writer")
+    client, session = start_lossy_client(drops_requests=True)
+    cluster.run_admin("volume", "set", "db", "--shared")
+    cookie = client.start_write(1)
+    session.has_dropped_request.wait()
+    restart_controller(cluster)
+    session.end_connection()
+    client.wait_for_request(cookie)
+    assert client.read_values() == [1]
+
+
 def test_write_to_a_former_controller_follows_what_its_successor_has_acknowledged(cluster, start_lossy_client,
                                                                                   other_client):
     """The hosts of a cluster file system pass a lock, and the second has not noticed the failover."""
