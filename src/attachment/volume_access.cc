@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "attachment/name_rule.h"
+#include "engine/volume/request_record.h"
 
 namespace ecvol {
 
@@ -171,26 +172,33 @@ Task<Result<std::unique_ptr<AccessHandle>>> VolumeAccess::open_connection(Access
   co_return handle;
 }
 
-Task<Result<AccessEffects>> VolumeAccess::change_attachments(AccessEvent event) {
+Task<Result<AccessEffects>> VolumeAccess::change_attachments(AccessEvent event, std::string request_hash) {
   const auto make_event = [&event] { return event; };
-  Result<AccessEffects> effects = co_await run_on(services_.control_executor, run_change(make_event));
+  Result<AccessEffects> effects = co_await run_on(services_.control_executor, run_change(make_event, request_hash));
+  // A revocation must succeed although the volume's entry cannot grow.
+  const Status error = effects.status();
+  if (!request_hash.empty() &&
+      (absl::IsResourceExhausted(error) || absl::IsInvalidArgument(error) || absl::IsDataLoss(error)))
+    effects = co_await run_on(services_.control_executor, run_change(make_event));
   if (effects.ok()) co_await wait_for_closed_connections();
   co_return effects;
 }
 
-Task<Result<AccessEffects>> VolumeAccess::run_change(std::function<AccessEvent()> make_event) {
+Task<Result<AccessEffects>> VolumeAccess::run_change(std::function<AccessEvent()> make_event,
+                                                     std::string request_hash) {
   if (!co_await changed_.wait_until([this] { return !is_changing_.exchange(true); }, get_time() + kChangeTimeout))
     co_return absl::UnavailableError("timeout while waiting for an earlier change of the volume's attachments");
   const absl::Cleanup finish_change = [this] {
     is_changing_ = false;
     changed_.notify_all();
   };
-  co_return co_await commit_change(std::move(make_event));
+  co_return co_await commit_change(std::move(make_event), std::move(request_hash));
 }
 
 // The editor runs after every earlier change has committed, also one that has timed out. No other change of this
 // volume's attachments shares its batch, so the list that it receives is the stored one (T1).
-Task<Result<AccessEffects>> VolumeAccess::commit_change(std::function<AccessEvent()> make_event) {
+Task<Result<AccessEffects>> VolumeAccess::commit_change(std::function<AccessEvent()> make_event,
+                                                        std::string request_hash) {
   Result<AccessEffects> effects;
   AttachmentList old_attachments;
   const uint64_t term = services_.controller.get_status().term;
@@ -198,6 +206,11 @@ Task<Result<AccessEffects>> VolumeAccess::commit_change(std::function<AccessEven
     const std::lock_guard lock(mutex_);
     apply_load(info);
     overwrite_guard_.load_attachments(state_.attachments, state_.is_shared, term);
+    if (has_request(info.attributes, request_hash)) {
+      effects = AccessEffects();
+      return Status();
+    }
+    add_request(info.attributes, request_hash);
     const AccessEvent event = make_event();
     effects = apply_event(event);
     ECVOL_RETURN_IF_ERROR(effects.status());

@@ -82,7 +82,8 @@ class VolumeAccess : public std::enable_shared_from_this<VolumeAccess> {
   AttachmentList list_attachments() const;
 
   // For an AttachEvent, an EvictEvent or a DetachEvent. After kUnavailable or kAborted the change may still commit.
-  Task<Result<AccessEffects>> change_attachments(AccessEvent event);
+  // An eviction or a detachment whose `request_hash` the volume has recorded changes nothing (request_record.h).
+  Task<Result<AccessEffects>> change_attachments(AccessEvent event, std::string request_hash = {});
   // Stores nothing. The caller has loaded the attachments in the term of the connection's volume handle.
   Task<Result<std::unique_ptr<AccessHandle>>> open_connection(AccessConnection connection);
   // At the end of a term, after which another controller may admit writes that this one does not count.
@@ -93,8 +94,8 @@ class VolumeAccess : public std::enable_shared_from_this<VolumeAccess> {
   friend class AccessHandle;
 
   // `make_event` runs with the mutex held, immediately before the event is applied.
-  Task<Result<AccessEffects>> run_change(std::function<AccessEvent()> make_event);
-  Task<Result<AccessEffects>> commit_change(std::function<AccessEvent()> make_event);
+  Task<Result<AccessEffects>> run_change(std::function<AccessEvent()> make_event, std::string request_hash = {});
+  Task<Result<AccessEffects>> commit_change(std::function<AccessEvent()> make_event, std::string request_hash);
   Task<> wait_for_closed_connections();
   Task<Status> store_flags(std::function<OverwriteTracker::RepeatableFlags()> list_flags);
   // These require the mutex.

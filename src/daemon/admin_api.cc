@@ -70,14 +70,12 @@ Result<Json> AdminApi::run_operation(const std::string& name, const std::string&
   ECVOL_RETURN_IF_ERROR(check_request_id(name, arguments));
   if (caller.role == Role::kHost && !is_read_only_operation(name))
     ECVOL_RETURN_IF_ERROR(authorize_host(caller, arguments));
-  Result<Json> result = operation->second(arguments);
-  if (result.ok() || is_read_only_operation(name)) return result;
+  if (is_read_only_operation(name)) return operation->second(arguments);
+  Result<Json> result = arguments.has_value(kRequestIdKey) ? run_operation_once(name, operation->second, arguments)
+                                                           : operation->second(arguments);
   if (absl::IsUnavailable(result.status()) || absl::IsAborted(result.status()))
     record_request(arguments, result.status());
-  if (!arguments.has_value(kRequestIdKey)) return result;
-  const Result<bool> is_made = is_change_made(name, arguments, result.status());
-  ECVOL_RETURN_IF_ERROR(is_made.status());
-  return *is_made ? Json{{"is_successful", true}} : result;
+  return result;
 }
 
 Result<Json> AdminApi::run_change(const RequestArguments& arguments, Task<Status> task) {

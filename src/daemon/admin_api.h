@@ -21,10 +21,13 @@ Status check_settings(const VolumeAttributes& settings);
 Json describe_attachment(const Attachment& attachment);
 std::string format_snapshot_id(const SnapshotInfo& snapshot);
 Json describe_snapshots(const VolumeInfo& volume);
+// The snapshots `name` of those `volumes` that have one.
+Json describe_snapshots(std::span<const VolumeInfo> volumes, const std::string& name);
 
 // The argument that makes a request repeatable. The attribute of this name has hash_request() of a volume's creation.
 inline constexpr char kRequestIdKey[] = "request_id";
 Status check_request_id(const std::string& operation, RequestArguments& arguments);
+// Empty for a request without an id.
 std::string hash_request(const RequestArguments& arguments);
 
 struct AdminDependencies {
@@ -63,6 +66,10 @@ class AdminApi {
   void add_process_operations();
   // A host with an identity rule changes only the volumes that it may write.
   Status authorize_host(const AdminCaller& caller, RequestArguments arguments);
+  // The reply to a repetition of a request that volumes have recorded, or else nothing.
+  Result<std::optional<Json>> answer_recorded_request(const std::string& operation, RequestArguments& arguments);
+  // Runs a request that has an id, unless its change is made already.
+  Result<Json> run_operation_once(const std::string& name, const Operation& operation, RequestArguments& arguments);
   // Whether `refusal` only means that an earlier request with these arguments has succeeded.
   Result<bool> is_change_made(const std::string& operation, RequestArguments& arguments, const Status& refusal);
   Result<Json> show_volume(RequestArguments& arguments);

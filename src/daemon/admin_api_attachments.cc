@@ -66,7 +66,7 @@ void AdminApi::add_attachment_operations() {
     const char* const name = end == AttachmentEnd::kEvict ? "volume/evict" : "volume/detach";
     operations_[name] = [this, &provider, end](RequestArguments& arguments) -> Result<Json> {
       const Result<EndedAttachments> ended =
-          run_task(arguments, end_attachments(provider, read_selector(arguments), end));
+          run_task(arguments, end_attachments(provider, read_selector(arguments), end, hash_request(arguments)));
       ECVOL_RETURN_IF_ERROR(ended.status());
       record_request(arguments);
       Json attachments = Json::array();

@@ -3,8 +3,23 @@
 #include <xxhash.h>
 
 #include "daemon/admin_api.h"
+#include "engine/volume/request_record.h"
 
 namespace ecvol {
+namespace {
+
+// Their record follows in a commit of its own. A crash between the two lets them set the same values again.
+bool is_recorded_afterwards(const std::string& operation) {
+  return operation == "volume/set" || operation == "volume/protect" || operation == "volume/unprotect" ||
+         operation == "volume/readmit";
+}
+
+// The others look for their record themselves, in each volume, because they can stop halfway.
+bool is_complete_when_recorded(const std::string& operation) {
+  return is_recorded_afterwards(operation) || operation == "snapshot/create" || operation == "snapshot/delete";
+}
+
+}  // namespace
 
 Status check_request_id(const std::string& operation, RequestArguments& arguments) {
   constexpr size_t kMaxRequestIdLength = 64;
@@ -23,6 +38,51 @@ Status check_request_id(const std::string& operation, RequestArguments& argument
                       kRequestIdKey, operation);
   }
   return {};
+}
+
+Result<std::optional<Json>> AdminApi::answer_recorded_request(const std::string& operation,
+                                                              RequestArguments& arguments) {
+  Result<std::vector<VolumeInfo>> volumes = run_task({"", Json::object(), ""}, controller_.list_volumes());
+  ECVOL_RETURN_IF_ERROR(volumes.status());
+  const std::string request_hash = hash_request(arguments);
+  std::erase_if(*volumes, [&](const VolumeInfo& volume) { return !has_request(volume.attributes, request_hash); });
+  if (volumes->empty()) return std::optional<Json>();
+  Json reply = {{"is_successful", true}};
+  if (operation == "snapshot/create") reply = describe_snapshots(*volumes, arguments.read_value<std::string>("name"));
+  if (operation == "snapshot/delete") reply = {{"snapshot_count", volumes->size()}};
+  if (operation == "snapshot/rollback") reply = {{"volume_count", volumes->size()}, {"remaining_bytes", 0}};
+  if (operation == "volume/evict") reply = {{"attachments", Json::array()}, {"closed_connection_count", 0}};
+  return std::optional(std::move(reply));
+}
+
+Result<Json> AdminApi::run_operation_once(const std::string& name, const Operation& operation,
+                                          RequestArguments& arguments) {
+  if (is_complete_when_recorded(name)) {
+    const Result<std::optional<Json>> reply = answer_recorded_request(name, arguments);
+    ECVOL_RETURN_IF_ERROR(reply.status());
+    if (reply->has_value()) return reply->value_or(Json());
+  }
+  Result<Json> result = operation(arguments);
+  if (result.ok()) {
+    if (!is_recorded_afterwards(name)) return result;
+    const auto add_record = [request_hash = hash_request(arguments)](VolumeInfo& volume) {
+      add_request(volume.attributes, request_hash);
+      return Status();
+    };
+    // The change is made, also if the volume table has no space for its record.
+    run_task(arguments, controller_.update_volume_attributes(arguments.read_value<std::string>("name"), add_record))
+        .IgnoreError();
+    return result;
+  }
+  const Result<bool> is_made = is_change_made(name, arguments, result.status());
+  ECVOL_RETURN_IF_ERROR(is_made.status());
+  if (*is_made) return Json{{"is_successful", true}};
+  if (!absl::IsNotFound(result.status()) && !absl::IsAlreadyExists(result.status())) return result;
+  // The original may have committed only now, or what it has named may be gone.
+  const Result<std::optional<Json>> reply = answer_recorded_request(name, arguments);
+  ECVOL_RETURN_IF_ERROR(reply.status());
+  if (reply->has_value()) return reply->value_or(Json());
+  return result;
 }
 
 Result<bool> AdminApi::is_change_made(const std::string& operation, RequestArguments& arguments,
@@ -48,6 +108,7 @@ Result<bool> AdminApi::is_change_made(const std::string& operation, RequestArgum
 }
 
 std::string hash_request(const RequestArguments& arguments) {
+  if (!arguments.has_value(kRequestIdKey)) return {};
   const std::string text = arguments.format_request();
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }

@@ -73,7 +73,7 @@ Json describe_snapshot(const VolumeInfo& volume, const SnapshotInfo& snapshot) {
           {"state", state}};
 }
 
-Task<Result<Json>> create_snapshots(Controller& controller, SnapshotSelector selector) {
+Task<Result<Json>> create_snapshots(Controller& controller, SnapshotSelector selector, std::string request_hash) {
   if (selector.volumes.empty()) {
     const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
     ECVOL_CO_RETURN_IF_ERROR(volumes.status());
@@ -84,22 +84,20 @@ Task<Result<Json>> create_snapshots(Controller& controller, SnapshotSelector sel
     if (selector.volumes.empty())
       co_return absl::NotFoundError("the set has no volume that is not a template or a partial copy");
   }
-  ECVOL_CO_RETURN_IF_ERROR(co_await controller.create_snapshots(selector.name, selector.volumes, std::time(nullptr)));
+  ECVOL_CO_RETURN_IF_ERROR(co_await controller.create_snapshots(selector.name, selector.volumes, std::time(nullptr),
+                                                                kOperatorCreator, std::move(request_hash)));
   const Result<std::vector<VolumeInfo>> volumes = co_await list_selected_volumes(controller, selector.volumes);
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
-  Json snapshots = Json::array();
-  for (const VolumeInfo& volume : *volumes) {
-    const auto snapshot = std::ranges::find(volume.snapshots, selector.name, &SnapshotInfo::name);
-    if (snapshot != volume.snapshots.end()) snapshots.push_back(describe_snapshot(volume, *snapshot));
-  }
-  co_return snapshots;
+  co_return describe_snapshots(*volumes, selector.name);
 }
 
 // Returns the number of snapshots.
-Task<Result<size_t>> delete_snapshots(Controller& controller, SnapshotSelector selector, bool keeps_bookmarks) {
+Task<Result<size_t>> delete_snapshots(Controller& controller, SnapshotSelector selector, bool keeps_bookmarks,
+                                      std::string request_hash) {
   const Result<std::vector<std::string>> volumes = co_await find_group(controller, selector);
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
-  ECVOL_CO_RETURN_IF_ERROR(co_await controller.delete_snapshots(selector.name, *volumes, keeps_bookmarks));
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await controller.delete_snapshots(selector.name, *volumes, keeps_bookmarks, std::move(request_hash)));
   co_return volumes->size();
 }
 
@@ -138,11 +136,20 @@ Json describe_snapshots(const VolumeInfo& volume) {
   return snapshots;
 }
 
+Json describe_snapshots(std::span<const VolumeInfo> volumes, const std::string& name) {
+  Json snapshots = Json::array();
+  for (const VolumeInfo& volume : volumes) {
+    const auto snapshot = std::ranges::find(volume.snapshots, name, &SnapshotInfo::name);
+    if (snapshot != volume.snapshots.end()) snapshots.push_back(describe_snapshot(volume, *snapshot));
+  }
+  return snapshots;
+}
+
 void AdminApi::add_snapshot_operations() {
   operations_["snapshot/create"] = [this](RequestArguments& arguments) -> Result<Json> {
     const Result<SnapshotSelector> selector = read_selector(arguments, "all");
     ECVOL_RETURN_IF_ERROR(selector.status());
-    Result<Json> snapshots = run_task(arguments, create_snapshots(controller_, *selector));
+    Result<Json> snapshots = run_task(arguments, create_snapshots(controller_, *selector, hash_request(arguments)));
     if (snapshots.ok()) record_request(arguments);
     return snapshots;
   };
@@ -160,8 +167,9 @@ void AdminApi::add_snapshot_operations() {
   operations_["snapshot/delete"] = [this](RequestArguments& arguments) -> Result<Json> {
     const Result<SnapshotSelector> selector = read_selector(arguments, "group");
     ECVOL_RETURN_IF_ERROR(selector.status());
-    const Result<size_t> count = run_task(
-        arguments, delete_snapshots(controller_, *selector, arguments.read_value<bool>("keep_bookmark", false)));
+    const Result<size_t> count =
+        run_task(arguments, delete_snapshots(controller_, *selector, arguments.read_value<bool>("keep_bookmark", false),
+                                             hash_request(arguments)));
     ECVOL_RETURN_IF_ERROR(count.status());
     record_request(arguments);
     return Json{{"snapshot_count", *count}};
@@ -171,7 +179,8 @@ void AdminApi::add_snapshot_operations() {
     ECVOL_RETURN_IF_ERROR(selector.status());
     const RollbackOptions options{.is_continuation = arguments.read_value<bool>("is_continuation", false),
                                   .accepts_data_loss = arguments.read_value<bool>("accept_data_loss", false),
-                                  .is_group = selector->volumes.empty()};
+                                  .is_group = selector->volumes.empty(),
+                                  .request_hash = hash_request(arguments)};
     Result<Json> progress = run_task(arguments, roll_back_volumes(controller_, *selector, options));
     if (progress.ok() && !options.is_continuation) record_request(arguments);
     return progress;

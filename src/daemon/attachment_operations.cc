@@ -192,12 +192,13 @@ Task<Result<AttachmentEntries>> list_host_entries(ExportProvider& provider, NbdC
 
 // A detach uses only the ids of `selection`.
 Task<Status> end_volume_attachments(ExportProvider& provider, std::string name_or_identity, EvictEvent selection,
-                                    AttachmentEnd end, EndedAttachments& result) {
+                                    AttachmentEnd end, std::string request_hash, EndedAttachments& result) {
   const Result<std::shared_ptr<ExportedVolume>> volume = co_await provider.load_volume(std::move(name_or_identity));
   ECVOL_CO_RETURN_IF_ERROR(volume.status());
   AccessEvent event = selection;
   if (end == AttachmentEnd::kDetach) event = DetachEvent{selection.attachment_ids.value_or(std::vector<std::string>())};
-  const Result<AccessEffects> effects = co_await (*volume)->get_access().change_attachments(std::move(event));
+  const Result<AccessEffects> effects =
+      co_await (*volume)->get_access().change_attachments(std::move(event), std::move(request_hash));
   ECVOL_CO_RETURN_IF_ERROR(effects.status());
   for (const Attachment& attachment : effects->selected_attachments)
     result.attachments.push_back({(*volume)->get_name(), (*volume)->get_identity(), attachment});
@@ -206,7 +207,7 @@ Task<Status> end_volume_attachments(ExportProvider& provider, std::string name_o
 }
 
 Task<Status> end_host_attachments(ExportProvider& provider, std::string host, std::optional<std::string> machine_id,
-                                  AttachmentEnd end, EndedAttachments& result) {
+                                  AttachmentEnd end, std::string request_hash, EndedAttachments& result) {
   const Result<std::vector<VolumeInfo>> volumes = co_await provider.get_controller().list_volumes();
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
   // `volume list` joins the addresses of a manual attachment.
@@ -234,8 +235,8 @@ Task<Status> end_host_attachments(ExportProvider& provider, std::string host, st
       attachment_ids.push_back(attachment.id);
     }
     if (!attachment_ids.empty() || connected_identities.contains(volume.identity))
-      changes.push_back(
-          end_volume_attachments(provider, volume.identity, {std::move(attachment_ids), addresses}, end, result));
+      changes.push_back(end_volume_attachments(provider, volume.identity, {std::move(attachment_ids), addresses}, end,
+                                               request_hash, result));
   }
   if (machine_ids.size() > 1) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -306,18 +307,20 @@ Task<Result<VolumeAttachment>> attach_manually(ExportProvider& provider, std::st
   co_return VolumeAttachment{(*volume)->get_name(), (*volume)->get_identity(), effects->selected_attachments.front()};
 }
 
-Task<Result<EndedAttachments>> end_attachments(ExportProvider& provider, AttachmentSelector selector,
-                                               AttachmentEnd end) {
+Task<Result<EndedAttachments>> end_attachments(ExportProvider& provider, AttachmentSelector selector, AttachmentEnd end,
+                                               std::string request_hash) {
   ECVOL_CO_RETURN_IF_ERROR(check_selector(selector, end));
   EndedAttachments result;
   if (selector.host) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await end_host_attachments(provider, *selector.host, selector.machine_id, end, result));
+    ECVOL_CO_RETURN_IF_ERROR(
+        co_await end_host_attachments(provider, *selector.host, selector.machine_id, end, request_hash, result));
     co_return result;
   }
   const std::string volume_name = selector.volume_name.value_or("");
   std::optional<std::vector<std::string>> attachment_ids;
   if (selector.attachment_id) attachment_ids.emplace().push_back(*selector.attachment_id);
-  ECVOL_CO_RETURN_IF_ERROR(co_await end_volume_attachments(provider, volume_name, {attachment_ids}, end, result));
+  ECVOL_CO_RETURN_IF_ERROR(
+      co_await end_volume_attachments(provider, volume_name, {attachment_ids}, end, request_hash, result));
   // The operator would take a misspelled id for an eviction.
   if (end == AttachmentEnd::kEvict && selector.attachment_id && result.attachments.empty())
     co_return make_error(ErrorCode::kNotFound, "volume {} has no attachment {} that may write", volume_name,

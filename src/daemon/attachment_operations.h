@@ -32,7 +32,7 @@ Task<Result<std::vector<nbd::AttachmentEntry>>> run_agent_request(ExportProvider
 // `addresses` are IP addresses, separated by commas.
 Task<Result<VolumeAttachment>> attach_manually(ExportProvider& provider, std::string volume_name, std::string label,
                                                std::string addresses);
-Task<Result<EndedAttachments>> end_attachments(ExportProvider& provider, AttachmentSelector selector,
-                                               AttachmentEnd end);
+Task<Result<EndedAttachments>> end_attachments(ExportProvider& provider, AttachmentSelector selector, AttachmentEnd end,
+                                               std::string request_hash);
 
 }  // namespace ecvol

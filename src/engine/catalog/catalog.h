@@ -76,9 +76,10 @@ class Catalog {
                             std::optional<uint64_t> snapshot_reserve);
   Task<Result<uint64_t>> flatten_volume(std::string name);
   Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds,
-                                uint32_t creator);
+                                uint32_t creator, std::string request_hash);
   Status check_snapshot_creation(const std::string& name, const std::vector<std::string>& volume_names);
-  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks);
+  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks,
+                                std::string request_hash);
   Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, ReceivedSnapshot received);
   Task<Result<uint64_t>> roll_back_volumes(std::string name, std::vector<std::string> volume_names,
                                            RollbackOptions options);
@@ -203,11 +204,13 @@ class Catalog {
   // Changes only `volumes`, and checks that the set has space for them.
   Status add_pending_snapshots(std::vector<VolumeEntry>& volumes, const std::string& name, uint64_t unix_seconds,
                                uint32_t creator) const;
-  Task<Status> run_creation(std::vector<VolumeEntry> volumes, TimePoint deadline);
+  Task<Status> run_creation(std::vector<VolumeEntry> volumes, std::string request_hash, TimePoint deadline);
   // After an error, no volume is cut.
   Task<Status> cut_volumes(std::vector<Cut>& cuts, TimePoint deadline);
   // Makes all of the pending snapshots available, or none.
-  Task<Status> finish_creation(const std::vector<Cut>& cuts, Status cut_status);
+  Task<Status> finish_creation(const std::vector<Cut>& cuts, Status cut_status, std::string request_hash);
+  // Adds the request to all `volumes`, unless one commit could then not store them.
+  void record_request(std::vector<VolumeEntry>& volumes, const std::string& request_hash) const;
 
   // catalog_compaction.cc.
   void request_compaction();
@@ -222,8 +225,8 @@ class Catalog {
   // catalog_rollback.cc.
   static Status check_no_rollback(const VolumeEntry& volume);
   // Commits the rollback of all `volumes`, whose `rollback.snapshot_id` is set, or of none.
-  Task<Status> start_rollbacks(std::vector<VolumeEntry> volumes, bool accepts_data_loss);
-  Task<Status> finish_rollbacks(std::vector<std::string> identities);
+  Task<Status> start_rollbacks(std::vector<VolumeEntry> volumes, RollbackOptions options);
+  Task<Status> finish_rollbacks(std::vector<std::string> identities, std::string request_hash);
 
   // catalog_undo_logs.cc.
   void list_undo_logs(Entry& entry);

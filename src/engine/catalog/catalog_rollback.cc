@@ -7,6 +7,7 @@
 #include "engine/catalog/snapshot_group.h"
 #include "engine/catalog/volume_name.h"
 #include "engine/volume/received_volume.h"
+#include "engine/volume/request_record.h"
 
 namespace ecvol {
 namespace {
@@ -27,7 +28,7 @@ Status Catalog::check_no_rollback(const VolumeEntry& volume) {
                     volume.snapshots.find_available_name(volume.rollback.snapshot_id));
 }
 
-Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, bool accepts_data_loss) {
+Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, RollbackOptions options) {
   const auto check_volume = [this](const Entry& entry) -> Status {
     if (!entry.volume.is_template() && !creating_volume_ids_.contains(entry.volume.id)) return {};
     return make_error(ErrorCode::kFailedPrecondition, "volume {} {}", quote_name(entry.volume.name),
@@ -41,8 +42,8 @@ Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, bool acc
     if ((*entry)->volume.id != volume.id) co_return absl::FailedPreconditionError("a volume was renamed meanwhile");
     open_serials.push_back((*entry)->open_serial);
     const std::shared_ptr<VolumeState> state = (*entry)->state;
-    const Result<uint64_t> extent_count =
-        co_await run_on(state->get_executor(), state->prepare_rollback(volume.rollback.snapshot_id, accepts_data_loss));
+    const Result<uint64_t> extent_count = co_await run_on(
+        state->get_executor(), state->prepare_rollback(volume.rollback.snapshot_id, options.accepts_data_loss));
     if (!extent_count.ok()) co_return extent_count.status();
     extent_counts.push_back(*extent_count);
   }
@@ -74,6 +75,7 @@ Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, bool acc
   }
   if (!store_.can_store_volumes(volumes))
     co_return absl::ResourceExhaustedError("the volume table cannot take the rollback in one change");
+  record_request(volumes, options.request_hash);
   // No client opens a volume during the commit, and no other log takes its extents.
   for (const VolumeEntry& volume : volumes) {
     Entry& entry = entries_.at(volume.id);
@@ -84,7 +86,7 @@ Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, bool acc
   co_return co_await apply_checked_change(change_snapshot_lists(std::move(volumes)), deadline);
 }
 
-Task<Status> Catalog::finish_rollbacks(std::vector<std::string> identities) {
+Task<Status> Catalog::finish_rollbacks(std::vector<std::string> identities, std::string request_hash) {
   const TimePoint deadline = context_.get_io_deadline();
   // The end must not survive a crash without the writes (J13).
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(deadline));
@@ -92,6 +94,7 @@ Task<Status> Catalog::finish_rollbacks(std::vector<std::string> identities) {
   Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(identities);
   if (!volumes.ok()) co_return volumes.status();
   for (VolumeEntry& volume : *volumes) volume.rollback = {};
+  record_request(*volumes, request_hash);
   co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
 }
 
@@ -106,6 +109,12 @@ Task<Result<uint64_t>> Catalog::roll_back_volumes(std::string name, std::vector<
     for (const VolumeEntry& volume : *volumes) restoring_volume_ids_.erase(volume.id);
     changed_.notify_all();
   };
+  // The volumes may have been written since this request's rollback has ended.
+  const auto has_finished_request = [&](const VolumeEntry& volume) {
+    return has_request(volume.attributes, options.request_hash) &&
+           (!volume.is_rolling_back() || volume.snapshots.find_available_name(volume.rollback.snapshot_id) != name);
+  };
+  if (std::ranges::any_of(*volumes, has_finished_request)) co_return uint64_t{0};
   std::vector<VolumeEntry> unstarted_volumes;
   std::vector<std::string> identities;
   for (VolumeEntry& volume : *volumes) {
@@ -127,7 +136,7 @@ Task<Result<uint64_t>> Catalog::roll_back_volumes(std::string name, std::vector<
         check_whole_group(all_volumes, *volumes->front().snapshots.find_snapshot(name), store_.get_last_volume_id()));
   }
   if (!unstarted_volumes.empty())
-    ECVOL_CO_RETURN_IF_ERROR(co_await start_rollbacks(std::move(unstarted_volumes), options.accepts_data_loss));
+    ECVOL_CO_RETURN_IF_ERROR(co_await start_rollbacks(std::move(unstarted_volumes), options));
 
   // Counting as a handle keeps the volumes from being deleted.
   std::vector<Entry*> entries;
@@ -152,7 +161,8 @@ Task<Result<uint64_t>> Catalog::roll_back_volumes(std::string name, std::vector<
     if (!size.ok()) co_return size.status();
     remaining_size += *size;
   }
-  if (remaining_size == 0) ECVOL_CO_RETURN_IF_ERROR(co_await finish_rollbacks(std::move(identities)));
+  if (remaining_size == 0)
+    ECVOL_CO_RETURN_IF_ERROR(co_await finish_rollbacks(std::move(identities), options.request_hash));
   co_return remaining_size;
 }
 

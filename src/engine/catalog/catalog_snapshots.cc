@@ -7,6 +7,7 @@
 #include "engine/catalog/handle_request.h"
 #include "engine/catalog/volume_name.h"
 #include "engine/volume/received_volume.h"
+#include "engine/volume/request_record.h"
 
 namespace ecvol {
 namespace {
@@ -154,7 +155,18 @@ Task<Status> Catalog::apply_checked_change(Task<Status> change, TimePoint deadli
   co_return *result;
 }
 
-Task<Status> Catalog::delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks) {
+void Catalog::record_request(std::vector<VolumeEntry>& volumes, const std::string& request_hash) const {
+  if (request_hash.empty()) return;
+  std::vector<VolumeEntry> recording_volumes = volumes;
+  for (VolumeEntry& volume : recording_volumes) {
+    add_request(volume.attributes, request_hash);
+    if (get_encoded_size(volume.attributes) > kMaxVolumeAttributesSize) return;
+  }
+  if (store_.can_store_volumes(recording_volumes)) volumes = std::move(recording_volumes);
+}
+
+Task<Status> Catalog::delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks,
+                                       std::string request_hash) {
   const TimePoint deadline = context_.get_io_deadline();
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
   Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(volume_names);
@@ -169,6 +181,7 @@ Task<Status> Catalog::delete_snapshots(std::string name, std::vector<std::string
       snapshot->state = SnapshotState::kBookmark;
     }
   }
+  record_request(*volumes, request_hash);
   co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
 }
 
@@ -221,7 +234,7 @@ Status Catalog::check_snapshot_creation(const std::string& name, const std::vect
 }
 
 Task<Status> Catalog::create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds,
-                                       uint32_t creator) {
+                                       uint32_t creator, std::string request_hash) {
   ECVOL_CO_RETURN_IF_ERROR(check_name(name, "snapshot"));
   const TimePoint deadline = context_.get_io_deadline();
   while (true) {
@@ -229,7 +242,7 @@ Task<Status> Catalog::create_snapshots(std::string name, std::vector<std::string
     if (!volumes.ok()) co_return volumes.status();
     ECVOL_CO_RETURN_IF_ERROR(add_pending_snapshots(*volumes, name, unix_seconds, creator));
     if (has_snapshots_flag_)
-      co_return co_await apply_checked_change(run_creation(*std::move(volumes), deadline), deadline);
+      co_return co_await apply_checked_change(run_creation(*std::move(volumes), request_hash, deadline), deadline);
     ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
   }
 }
@@ -279,7 +292,7 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
 }
 
 // The catalog lists a log before it gets a key, because the older snapshots need that key even if this one fails (N5).
-Task<Status> Catalog::run_creation(std::vector<VolumeEntry> volumes, TimePoint deadline) {
+Task<Status> Catalog::run_creation(std::vector<VolumeEntry> volumes, std::string request_hash, TimePoint deadline) {
   std::vector<Cut> cuts;
   for (const VolumeEntry& volume : volumes) {
     cuts.push_back({volume.id, volume.snapshots.entries.back().id, entries_.at(volume.id).state,
@@ -298,7 +311,7 @@ Task<Status> Catalog::run_creation(std::vector<VolumeEntry> volumes, TimePoint d
     // The snapshot must not survive a crash without these writes (J13).
     ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(kNoDeadline));
   }
-  co_return co_await finish_creation(cuts, status);
+  co_return co_await finish_creation(cuts, status, std::move(request_hash));
 }
 
 // No volume takes a write from its cut until all are cut, so the group has a prefix of any dependent writes (N12).
@@ -326,7 +339,7 @@ Task<Status> Catalog::cut_volumes(std::vector<Cut>& cuts, TimePoint deadline) {
   co_return status;
 }
 
-Task<Status> Catalog::finish_creation(const std::vector<Cut>& cuts, Status cut_status) {
+Task<Status> Catalog::finish_creation(const std::vector<Cut>& cuts, Status cut_status, std::string request_hash) {
   if (!co_await context_.scope.wait_until(changed_, [this] { return !is_changing_; }) || services_.is_closed)
     co_return absl::AbortedError("the controller is stopping");
   Status status = cut_status;
@@ -354,6 +367,7 @@ Task<Status> Catalog::finish_creation(const std::vector<Cut>& cuts, Status cut_s
       list.erase_pending_entry();
     }
   }
+  if (status.ok()) record_request(volumes, request_hash);
   if (!volumes.empty()) ECVOL_CO_RETURN_IF_ERROR(co_await change_snapshot_lists(std::move(volumes)));
   co_return status;
 }

@@ -535,9 +535,9 @@ Task<Result<uint64_t>> Controller::flatten_volume(std::string name) {
 }
 
 Task<Status> Controller::create_snapshots(std::string name, std::vector<std::string> volume_names,
-                                          uint64_t unix_seconds, uint32_t creator) {
+                                          uint64_t unix_seconds, uint32_t creator, std::string request_hash) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
-    return active->get_catalog().create_snapshots(name, volume_names, unix_seconds, creator);
+    return active->get_catalog().create_snapshots(name, volume_names, unix_seconds, creator, request_hash);
   });
 }
 
@@ -547,10 +547,10 @@ Task<Status> Controller::check_snapshot_creation(std::string name, std::vector<s
   });
 }
 
-Task<Status> Controller::delete_snapshots(std::string name, std::vector<std::string> volume_names,
-                                          bool keeps_bookmarks) {
+Task<Status> Controller::delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks,
+                                          std::string request_hash) {
   return implementation_->run_operation(Implementation::Requirement::kLease, [=](const ActivePointer& active) {
-    return active->get_catalog().delete_snapshots(name, volume_names, keeps_bookmarks);
+    return active->get_catalog().delete_snapshots(name, volume_names, keeps_bookmarks, request_hash);
   });
 }
 

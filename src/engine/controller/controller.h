@@ -89,14 +89,16 @@ class Controller {
   Task<Result<uint64_t>> flatten_volume(std::string name);
   // Creates the snapshot `name` of all `volume_names` at one point in time, or of none. `name` follows the rules of a
   // volume's name. Fails with kAlreadyExists if one of the volumes lists it, and with kResourceExhausted without space.
+  // The volumes record `request_hash` with the change, here and in delete_snapshots() (request_record.h).
   Task<Status> create_snapshots(std::string name, std::vector<std::string> volume_names, uint64_t unix_seconds,
-                                uint32_t creator = kOperatorCreator);
+                                uint32_t creator = kOperatorCreator, std::string request_hash = {});
   // Returns the refusal that create_snapshots() would give now.
   Task<Status> check_snapshot_creation(std::string name, std::vector<std::string> volume_names);
   // Fails with kNotFound, and deletes nothing, unless each volume lists `name`. Open handles fail afterwards. Space is
   // freed once no older snapshot of the volume remains.
   // With `keeps_bookmarks`, the snapshots that are available become bookmarks instead.
-  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks = false);
+  Task<Status> delete_snapshots(std::string name, std::vector<std::string> volume_names, bool keeps_bookmarks = false,
+                                std::string request_hash = {});
   // Makes the volume's snapshot with `nonce` a verified copy, and releases the send's space.
   Task<Status> name_received_snapshot(std::string volume_name, uint64_t nonce, ReceivedSnapshot received);
   // Gives the volumes the content of their snapshots `name`, and keeps their sizes and all snapshots. Refuses a volume

@@ -45,7 +45,8 @@ struct ReceivedSnapshot {
 struct RollbackOptions {
   bool is_continuation = false;    // Starts no rollback, in case another caller has finished it.
   bool accepts_data_loss = false;  // The snapshot's unreadable blocks become zeros.
-  bool is_group = false;  // The volumes are those that still have a snapshot of one group, which has to be whole.
+  bool is_group = false;       // The volumes are those that still have a snapshot of one group, which has to be whole.
+  std::string request_hash{};  // A request that the volumes have recorded starts no rollback (request_record.h).
 };
 
 }  // namespace ecvol
