@@ -18,7 +18,8 @@ On the target it is a hash of the source volume's identity. A restored volume ha
 
 ## Who may write a target volume
 
-The stored source, a source that has the original of the newest backup, or one that was restored from a backup and has sent none since. The last rule lets the restored volume exclude the original, which then fails visibly.
+The stored source, a source that has the original of the newest backup, or one that was restored from a backup and has sent none since. At first a volume that any set had restored also inherited the rotation and excluded the original. An independent test by a model
+restored a live volume into a staging set, whose job then deleted all of the original's backups. Nothing tells that from a disaster, so only the same set inherits now, and the displaced source may take the target back once.
 Another volume of the same set may too, after a swap of names or a recreation, but with its own value: an empty volume that replaces a deleted one must not rotate that one's backups out.
 Refusing it, as 5.0.0 did, stops its backups. Renaming the old target was written first and removed, because it changes the names under which backups are restored.
 
@@ -32,11 +33,13 @@ so any error but a lost connection replaces it. A new snapshot with bad blocks i
 
 Deleting backups until the new one fits would never stop, but one large change could then cost all older states, and a run that still failed would have lost them for nothing. So retention never goes below `--keep`,
 except for the one backup that is due anyway, and only if the send has reported that its space suffices. Otherwise the run fails with an alert, and a lower `--keep` ends that.
+A full list is the exception: the backups of a predecessor made `--keep 21` unreachable, and deleting one entry is known to suffice.
 
 ## The model
 
 `tests/e2e/test_backup_model.py` first failed with two seeds, after 8 and 19 nights, by a mistake of its own: it expected a volume that returns to a former name to leave its earlier backups there,
-and the job rightly continues their rotation.
+and the job rightly continues their rotation. After that, seeds 2 and 4 passed 200 nights each, in 29 minutes. Seed 3 ended after 23 nights, when a lint beside it exhausted the memory limit.
+The model has no volume with the name of a target, and so missed the two worst bugs of the first version.
 
 ## Alerts
 

@@ -60,36 +60,64 @@ class BackupPlanner {
     return name && name->label == job_.label;
   }
 
-  // A source continues the backups that are copies of its snapshots, or from which it was restored.
+  // The target's copy that the source's latest snapshot in common with it corresponds to.
+  struct CommonCopy {
+    const PlannedSnapshot* copy = nullptr;
+    bool is_restored = false;  // The source's snapshot came from `copy`, and it has sent none since.
+    uint32_t creator = 0;      // Of the latest one that is a backup, or 0.
+  };
+
+  CommonCopy find_common_copy() const {
+    CommonCopy common;
+    for (const PlannedSnapshot& snapshot : source_.snapshots) {
+      for (const PlannedSnapshot* copy : select_snapshots(target_, is_copy)) {
+        // An operator's copy of a backup is a restore, and its volume is in use.
+        const bool is_sent = copy->origin == snapshot.id && (!is_copy(snapshot) || copy->creator > kOperatorCreator);
+        const bool is_restored = copy->id == snapshot.origin && copy->creator != kOperatorCreator;
+        if (!is_sent && !is_restored) continue;
+        common = {copy, is_restored, copy->creator == kOperatorCreator ? common.creator : get_backup_creator(*copy)};
+      }
+    }
+    return common;
+  }
+
+  // Of a target without an owner and without a common copy. An operator may have prepared an empty one.
+  bool is_target_unused() const {
+    if (std::ranges::any_of(target_.snapshots, is_copy)) return false;
+    if (!target_.sender_identity.empty()) return target_.sender_identity == source_.identity;
+    return target_.is_backup ||
+           (target_.is_empty && target_.snapshots.empty() && target_.size_bytes <= source_.size_bytes);
+  }
+
   Status choose_owner() {
     owner_.volume_id = owner_.creator = compute_job_id(source_.identity);
     if (source_.is_backup && source_.owner) owner_.set_ids = source_.owner->set_ids;
     std::erase(owner_.set_ids, job_.source_set_id);
     owner_.set_ids.push_back(job_.source_set_id);
-    if (target_.owner && target_.owner->volume_id == owner_.volume_id) {
-      owner_.creator = target_.owner->creator;
+    const BackupOwner stored = target_.owner.value_or(BackupOwner{.set_ids = {0}});
+    const CommonCopy common = find_common_copy();
+    const bool is_same_set = stored.set_ids.back() == job_.source_set_id;
+    if (common.creator != 0 && (is_same_set || !common.is_restored)) owner_.creator = common.creator;
+    if (stored.volume_id == owner_.volume_id) owner_.creator = stored.creator;
+    // A volume that has got the name of another one of its set continues beside that one's backups.
+    if (is_same_set) {
+      owner_.displaced_volume_id = stored.displaced_volume_id;
       return {};
     }
-    const SnapshotList copies = select_snapshots(target_, is_copy);
-    const PlannedSnapshot* common_copy = nullptr;
-    bool is_restored = false;
-    for (const PlannedSnapshot& snapshot : source_.snapshots) {
-      for (const PlannedSnapshot* copy : copies) {
-        if (copy->origin != snapshot.id && copy->id != snapshot.origin) continue;
-        common_copy = copy;
-        is_restored = copy->id == snapshot.origin;
-        if (copy->creator != kOperatorCreator) owner_.creator = get_backup_creator(*copy);
-      }
+    // The original may still exist. It then keeps its backups, and takes the target back with its next run.
+    if (common.is_restored) {
+      owner_.displaced_volume_id = stored.volume_id;
+      return {};
     }
-    const bool is_unused =
-        copies.empty() && (target_.sender_identity.empty() || target_.sender_identity == source_.identity);
-    // A volume that has got the name of another one of its set continues beside that one's backups.
-    const bool is_successor =
-        target_.owner ? target_.owner->set_ids.back() == job_.source_set_id : is_unused || common_copy != nullptr;
-    if (is_successor || is_restored || (common_copy != nullptr && common_copy == copies.back())) return {};
+    if (stored.displaced_volume_id == owner_.volume_id) return {};
+    if (common.copy == nullptr ? !target_.owner && is_target_unused()
+                               : !target_.owner || common.copy->creator == kUnknownCreator ||
+                                     common.copy == find_last_snapshot(target_, is_copy)) {
+      return {};
+    }
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the target volume {0} holds copies of another source; give each source set its own "
-                      "--prefix, or keep them under another name with `ecvol volume rename {0} NEW_NAME`",
+                      "the target volume {0} holds other data than this volume's backups; give each source set its own "
+                      "--prefix, or rename it with `ecvol volume rename {0} NEW_NAME`",
                       target_.name);
   }
 
@@ -182,6 +210,11 @@ class BackupPlanner {
     if (backup != nullptr && backup == &target_.snapshots.front() && progress_.missing_bytes &&
         *progress_.missing_bytes <= backup->log_bytes)
       return {Action::kDeleteBackup, *backup};
+    // Snapshots that are not the job's may leave no entries for `keep_count` backups.
+    if (progress_.missing_bytes == 0 && target_.snapshots.size() > compute_max_keep_count(job_.label)) {
+      if (const PlannedSnapshot* oldest = find_due_backup(1))
+        return {.action = Action::kDeleteBackup, .snapshot = *oldest, .is_list_full = true};
+    }
     return {Action::kSend, snapshot, owner_};
   }
 
@@ -208,7 +241,8 @@ uint32_t compute_max_keep_count(const std::string& label) {
 }
 
 std::string format_backup_owner(const BackupOwner& owner) {
-  return fmt::format("{:x} {:x} {:x}", owner.volume_id, owner.creator, fmt::join(owner.set_ids, " "));
+  return fmt::format("{:x} {:x} {:x} {:x}", owner.volume_id, owner.creator, owner.displaced_volume_id,
+                     fmt::join(owner.set_ids, " "));
 }
 
 std::optional<BackupOwner> parse_backup_owner(const std::string& text) {
@@ -216,8 +250,8 @@ std::optional<BackupOwner> parse_backup_owner(const std::string& text) {
   for (const absl::string_view field : absl::StrSplit(text, ' ')) {
     if (!absl::SimpleHexAtoi(field, &numbers.emplace_back())) return std::nullopt;
   }
-  if (numbers.size() < 3) return std::nullopt;
-  return BackupOwner{numbers[0], numbers[1], {numbers.begin() + 2, numbers.end()}};
+  if (numbers.size() < 4) return std::nullopt;
+  return BackupOwner{numbers[0], numbers[1], {numbers.begin() + 3, numbers.end()}, numbers[2]};
 }
 
 Result<BackupStep> choose_backup_step(const BackupJob& job, const PlannedVolume& source,

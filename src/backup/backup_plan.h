@@ -2,7 +2,7 @@
 //
 //   B1  A job deletes only snapshots that have its stored creator and its label, or that release 5.0.0 made for it.
 //   B2  It deletes a backup only while `keep_count` newer ones are readable, or one fewer if that is at least one and
-//       the deletion gives a send the space that it lacks.
+//       the deletion gives a send the space that it lacks. Only a full list of snapshots lowers that further.
 //   B3  A backup is done only when this run has sent this run's snapshot, and the target has it.
 //   B4  No step depends on an earlier run having finished.
 #pragma once
@@ -29,9 +29,10 @@ uint32_t compute_max_keep_count(const std::string& label);
 struct BackupOwner {
   bool operator==(const BackupOwner&) const = default;
 
-  uint32_t volume_id = 0;         // compute_job_id() of the source volume's identity.
-  uint32_t creator = 0;           // Of the backups of that volume, and of the one from which it was restored.
-  std::vector<uint32_t> set_ids;  // Of the sets that the data has come through. The last one is the source's.
+  uint32_t volume_id = 0;            // compute_job_id() of the source volume's identity.
+  uint32_t creator = 0;              // Of the backups of that volume, and of the one from which it was restored.
+  std::vector<uint32_t> set_ids;     // Of the sets that the data has come through. The last one is the source's.
+  uint32_t displaced_volume_id = 0;  // The owner before a volume that another set has restored, or 0.
 };
 std::string format_backup_owner(const BackupOwner& owner);
 std::optional<BackupOwner> parse_backup_owner(const std::string& text);
@@ -55,6 +56,9 @@ struct PlannedVolume {
   std::string identity{};
   bool is_backup = false;         // Only backup jobs have written it.
   std::string sender_identity{};  // Of the source of an unfinished send, or empty.
+  bool is_empty = true;
+  bool has_unclaimed_send = false;  // Release 5.0.0 has left it unfinished.
+  uint64_t size_bytes = 0;
   std::optional<BackupOwner> owner{};
   std::vector<PlannedSnapshot> snapshots{};  // Oldest first.
 };
@@ -91,6 +95,7 @@ struct BackupStep {
   Action action = Action::kFinish;
   PlannedSnapshot snapshot{};  // The target's for kDeleteBackup, and otherwise the source's, if the action has one.
   BackupOwner owner{};         // For kSend and kStoreOwner.
+  bool is_list_full = false;   // For kDeleteBackup: fewer than `keep_count` backups will remain.
 };
 
 // `target` is absent if the target's set has no volume of that name. An error ends this run's backup of the volume.

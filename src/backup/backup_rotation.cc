@@ -43,7 +43,11 @@ Result<PlannedVolume> decode_volume(const Result<Json>& response) {
 
                        .owner = parse_backup_owner(get_text(document, "backup_owner"))};
   if (!document.contains("snapshots")) return volume;
-  volume.sender_identity = parse_send_volume(document).progress.source;
+  const SendVolume send_volume = parse_send_volume(document);
+  volume.sender_identity = send_volume.progress.source;
+  volume.is_empty = send_volume.is_empty;
+  volume.has_unclaimed_send = send_volume.stage == SendStage::kUnknown;
+  volume.size_bytes = send_volume.size;
   for (const Json& snapshot : document.at("snapshots")) {
     using State = PlannedSnapshot::State;
     const State other_state = snapshot.at("state") == "bookmark" ? State::kBookmark : State::kExpired;
@@ -269,6 +273,12 @@ class BackupRotation {
       case Action::kStoreOwner:
         return store_owner(target, step.owner);
       case Action::kDeleteBackup:
+        if (step.is_list_full) {
+          handlers_.handle_note(run.volume.name,
+                                fmt::format("its backup {} ends early, because the list of snapshots of "
+                                            "the target volume {} is full",
+                                            step.snapshot.name, target.name));
+        }
         return delete_backup(run, step.snapshot, target);
       default:
         const Json arguments = {{"volumes", run.volume.identity},
@@ -331,7 +341,9 @@ class BackupRotation {
     if (absl::IsResourceExhausted(report.status()) && !std::exchange(progress.is_target_full, true)) return {};
     // A new snapshot stays for the next run, unless it has bad blocks, which no repair of the volume would remove.
     const bool is_new = !progress.new_name.empty();
-    if (is_interruption(report.status()) || (is_new && !absl::IsDataLoss(report.status()))) return report.status();
+    // Only the snapshot of an unclaimed send tells that send's blocks from those of another writer.
+    const bool is_needed = is_new || target.has_unclaimed_send;
+    if (is_interruption(report.status()) || (is_needed && !absl::IsDataLoss(report.status()))) return report.status();
     progress.has_failed_send = true;
     if (is_new) {
       run.snapshot_status = report.status();

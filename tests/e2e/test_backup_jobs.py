@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+import stored_send_set
 from backup_support import (corrupt_block, list_backups, run_backup, run_killed_backup, run_observed_backup,
                             start_backup)
 from daemon_support import fetch_url, run_json
@@ -85,20 +86,29 @@ def test_job_leaves_an_idle_volume_that_has_the_targets_name(cluster, vault):
     check_export(uri, content)
 
 
-def test_volume_that_a_new_set_restores_to_a_smaller_size_continues_the_rotation(cluster, vault, start_cluster):
+def test_smaller_volume_that_another_set_restores_gets_backups_until_the_original_returns(cluster, vault, start_cluster):
     _, content = create_filled_volume(cluster, "db", MIB)
     [first] = run_backup(cluster, vault, "db")
     cluster.run_admin("volume", "resize", "db", "--size", 2 * MIB)
     write_random(f"{cluster.uri}/db", MIB, MIB, bytearray(2 * MIB))
-    run_backup(cluster, vault, "db")
+    [second] = run_backup(cluster, vault, "db")
     replacement = start_cluster()
     vault.run_admin("snapshot", "send", first["name"], "--to", replacement.socket)
     for _ in range(2):
         write_random(f"{replacement.uri}/db", 0, BLOCK_SIZE, content)
         [report] = run_backup(replacement, vault, "db", "--keep", 1)
-        assert list(list_states(vault)) == [report["name"]]
+        assert list(list_states(vault)) == [first["name"], second["name"], report["name"]]
         check_export(f"{vault.uri}/{report['name']}", content)
-    run_backup(cluster, vault, "db", expected_status=1)
+    run_backup(cluster, vault, "db")
+    run_backup(replacement, vault, "db", expected_status=1)
+
+
+def test_job_of_the_vault_leaves_the_original_of_a_volume_that_it_has_taken_into_use(cluster, vault):
+    uri, content = create_filled_volume(cluster, "db", MIB)
+    run_backup(cluster, vault, "--all")
+    write_random(f"{vault.uri}/db", 0, BLOCK_SIZE, bytearray(content))
+    run_backup(vault, cluster, "--all", expected_status=1)
+    check_export(uri, content)
 
 
 def test_first_of_two_concurrent_sources_keeps_the_target(cluster, vault, start_cluster):
@@ -231,6 +241,18 @@ def test_job_continues_the_backups_of_release_5(start_cluster):
     assert names[0] == old_names[1] and list_states(cluster, "db") == {reports[1]["name"]: "bookmark"}
     for name, write_count in zip(names, (2, 3, 3), strict=True):
         check_export(f"{cluster.uri}/copy.db/{name}", build_content(SIZE, WRITES[:write_count]))
+
+
+def test_failed_run_keeps_the_snapshot_of_an_unfinished_send_of_release_5(start_cluster):
+    cluster = start_on_images(start_cluster, load_images(stored_send_set.STORED_SUFFIX))
+    restart_controller(cluster)
+    content = stored_send_set.get_content(stored_send_set.FIRST_WRITES, stored_send_set.SECOND_WRITES)
+    write_random(f"{cluster.uri}/partial", 0, BLOCK_SIZE, content)
+    cluster.run_admin("volume", "set", "vault.partial", "--read-only")
+    run_backup(cluster, cluster, "partial", "--prefix", "vault.", expected_status=1)
+    cluster.run_admin("volume", "set", "vault.partial", "--no-read-only")
+    report = run_backup(cluster, cluster, "partial", "--prefix", "vault.")[-1]
+    check_export(f"{cluster.uri}/vault.{report['name']}", content)
 
 
 def start_slow_backup(source, target, *arguments):

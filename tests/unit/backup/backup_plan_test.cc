@@ -214,18 +214,62 @@ TEST(BackupPlanTest, NewVolumeOfTheSameSetKeepsItsPredecessorsBackups) {
   check_interruptions(model);
 }
 
-TEST(BackupPlanTest, RestoredVolumeContinuesTheRotationAndExcludesTheOriginal) {
+Model restore_backup(Model model, size_t index, uint32_t set_id) {
+  replace_source(model, set_id);
+  const PlannedSnapshot& backup = model.target.snapshots[index];
+  model.source.snapshots = {{.id = "foreign", .origin = backup.id, .name = backup.name, .creator = kOperatorCreator}};
+  model.time += 1000;
+  return model;
+}
+
+TEST(BackupPlanTest, VolumeThatItsSetHasRestoredContinuesTheRotation) {
+  for (const size_t index : {0, 1}) check_interruptions(restore_backup(make_model_with_backups(), index, kSourceSetId));
+}
+
+TEST(BackupPlanTest, CopyInAnotherSetDeletesNoBackupAndYieldsToTheOriginal) {
   for (const size_t index : {0, 1}) {
-    Model model = make_model_with_backups();
-    Model original = model;
-    replace_source(model, kOtherSetId);
-    const PlannedSnapshot& backup = model.target.snapshots[index];
-    model.source.snapshots = {{.id = "foreign", .origin = backup.id, .name = backup.name, .creator = kOperatorCreator}};
-    check_interruptions(model);
-    ASSERT_TRUE(model.run_night());
-    original.target = model.target;
-    EXPECT_FALSE(original.run_night());
+    Model original = make_model_with_backups();
+    for (PlannedSnapshot& backup : original.target.snapshots) backup.id = "foreign " + backup.id;
+    Model copy = restore_backup(original, index, kOtherSetId);
+    check_interruptions(copy);
+    ASSERT_TRUE(copy.run_night() && copy.run_night());
+    original.target = copy.target;
+    original.job.keep_count = 5;
+    ASSERT_TRUE(original.run_night());
+    copy.target = original.target;
+    EXPECT_FALSE(copy.run_night());
   }
+}
+
+TEST(BackupPlanTest, JobOfTheTargetsSetLeavesTheOriginalAndARestoredVolume) {
+  Model forward = make_model_with_backups();
+  for (const PlannedVolume& volume : {forward.source, restore_backup(forward, 0, kOtherSetId).source}) {
+    Model backward{.source = forward.target, .target = volume};
+    backward.job.source_set_id = kOtherSetId + 1;
+    EXPECT_FALSE(choose_backup_step(backward.job, backward.source, backward.target, {}).ok());
+  }
+}
+
+TEST(BackupPlanTest, OnlyAnEmptyVolumeThatIsNoLargerCountsAsPrepared) {
+  for (const int state : {0, 1, 2}) {
+    Model model;
+    model.target.is_empty = state != 1;
+    model.target.size_bytes = state == 2 ? kLogSize : 0;
+    EXPECT_EQ(model.run_night(), state == 0);
+  }
+}
+
+TEST(BackupPlanTest, FullListCostsTheOldestOwnBackupButNeverTheLast) {
+  Model model = make_model_with_backups();
+  model.job.keep_count = 20;
+  model.source.snapshots.push_back({.name = format_name(2000), .creator = kJobCreator});
+  Snapshots& backups = model.target.snapshots;
+  const std::string oldest_id = backups.front().id;
+  backups.insert(backups.begin(), compute_max_keep_count("backup"), {.id = "foreign"});
+  const BackupProgress progress{.new_name = format_name(2000), .is_target_full = true, .missing_bytes = 0};
+  EXPECT_EQ(choose_backup_step(model.job, model.source, model.target, progress)->snapshot.id, oldest_id);
+  backups.pop_back();
+  EXPECT_EQ(choose_backup_step(model.job, model.source, model.target, progress)->action, Action::kSend);
 }
 
 TEST(BackupPlanTest, ContinuesTheBackupsOfRelease5) {
@@ -294,8 +338,8 @@ TEST(BackupPlanTest, MaxKeepCountFitsTheSnapshotList) {
 
 TEST(BackupPlanTest, StoredValuesDoNotChange) {
   EXPECT_EQ(compute_job_id(kSourceIdentity), 0x7dbeb292u);
-  EXPECT_EQ(format_backup_owner({10, 11, {12, 13}}), "a b c d");
-  EXPECT_EQ(parse_backup_owner("a b c d"), (BackupOwner{10, 11, {12, 13}}));
+  EXPECT_EQ(format_backup_owner({10, 11, {12, 13}, 14}), "a b e c d");
+  EXPECT_EQ(parse_backup_owner("a b e c d"), (BackupOwner{10, 11, {12, 13}, 14}));
   EXPECT_EQ(parse_backup_owner("a b"), std::nullopt);
 }
 

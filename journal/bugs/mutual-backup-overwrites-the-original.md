@@ -1,0 +1,17 @@
+# A mutual backup overwrote the original volume
+
+**Found by** an independent test by a model, before a release.
+
+**Symptom.** After one write to a backup's volume, the vault's own job sent that volume back over the idle original, with exit status 0. It also overwrote a volume that
+was just restored, and took a larger empty volume of the same name.
+
+**Cause.** The job took any target without copies, and any copy of its source's snapshots, for its own. The sender then only checked that the target equalled one of its
+snapshots or bookmarks.
+
+**Fix.** A copy that an operator has made of a backup is no link, and a target without a link must be empty, without snapshots and no larger than the source. An empty
+volume of at most that size is still taken, because the manual of 5.0.0 had users prepare such volumes.
+
+**Cost.** None.
+
+**Tests.** `BackupPlanTest.JobOfTheTargetsSetLeavesTheOriginalAndARestoredVolume` and `OnlyAnEmptyVolumeThatIsNoLargerCountsAsPrepared`, and
+`test_job_of_the_vault_leaves_the_original_of_a_volume_that_it_has_taken_into_use` in `tests/e2e/test_backup_jobs.py`.
