@@ -102,7 +102,11 @@ Task<Result<NewSet>> find_or_format_set(DiskConnector& connector, std::vector<st
     probes.push_back(probe_superblock(connector, address, kOfflineConnectTimeout));
   std::map<Uuid, size_t> member_counts;
   for (const Result<Superblock>& superblock : co_await run_all(std::move(probes))) {
-    if (superblock.ok() && superblock->has_checkpoint() && 2 * ++member_counts[superblock->set_uuid] > addresses.size())
+    if (!superblock.ok() || !superblock->has_checkpoint()) continue;
+    // No controller has written to such a disk, and the first one needs k of them.
+    const bool is_unused = superblock->checkpoint.id == kFormatCheckpointId;
+    const size_t min_count = is_unused ? superblock->layout.data_count : addresses.size() / 2 + 1;
+    if (++member_counts[superblock->set_uuid] >= min_count)
       co_return NewSet{.set_uuid = superblock->set_uuid.to_string()};
   }
   const Result<FormatReport> report = co_await format_set(connector, std::move(addresses), options, std::move(handler));

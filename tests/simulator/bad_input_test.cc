@@ -43,6 +43,24 @@ TEST_F(FormatInputTest, RejectsWrongGeometry) {
   }
 }
 
+TEST_F(FormatInputTest, OverwritesOnlyAFormatThatReachedFewerThanKDisks) {
+  for (uint32_t written_count = 0; written_count <= addresses.size(); ++written_count) {
+    SCOPED_TRACE(written_count);
+    options.force = true;
+    ASSERT_EQ(format_disks(), Status());
+    options.force = false;
+    uint32_t index = 0;
+    for (SimulatedDisk& disk : cluster.get_disks()) {
+      if (index++ >= written_count) disk.restore_image({});
+    }
+    // These are the disks of another set, as far as their addresses show.
+    std::swap(addresses.front(), addresses.back());
+    if (written_count != 0) EXPECT_THAT(format_disks(), FailsNaming("holds a superblock"));
+    std::swap(addresses.front(), addresses.back());
+    EXPECT_EQ(format_disks().ok(), written_count < options.data_count);
+  }
+}
+
 TEST_F(FormatInputTest, RejectsUnalignedStripSize) {
   options.strip_size = 5000;
   EXPECT_THAT(format_disks(), FailsNaming("5000"));

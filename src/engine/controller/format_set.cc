@@ -52,32 +52,50 @@ Status check_server_limits(const std::vector<DiskHandle>& disks, uint32_t parity
   return {};
 }
 
-// The encoded superblock of each disk, by address. It is empty if the disk has none.
-using StoredSuperblocks = std::map<std::string, std::vector<uint8_t>>;
+// By address.
+using StoredSuperblocks = std::map<std::string, Result<Superblock>>;
 
-Task<Result<std::vector<uint8_t>>> read_encoded_superblock(DiskHandle& disk) {
-  const Result<Superblock> superblock = co_await disk.read_superblock();
-  if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
-  co_return superblock.ok() ? encode_value(*superblock) : std::vector<uint8_t>();
+std::vector<uint8_t> encode_found_superblock(const Result<Superblock>& superblock) {
+  return superblock.ok() ? encode_value(*superblock) : std::vector<uint8_t>();
 }
 
+// Whether a format of exactly `addresses` has ended before k disks had their superblock, and the others have none. No
+// controller can have served that set.
+bool is_format_interrupted(const std::vector<std::string>& addresses, const StoredSuperblocks& superblocks) {
+  const Superblock* first = nullptr;
+  uint32_t written_count = 0;
+  for (const auto& [address, superblock] : superblocks) {
+    if (absl::IsNotFound(superblock.status())) continue;
+    if (!superblock.ok() || superblock->checkpoint.id != kFormatCheckpointId ||
+        superblock->promised_term != kFormatCheckpointId.term ||
+        !std::ranges::equal(superblock->checkpoint.slots, addresses, {}, &MemberRecord::address)) {
+      return false;
+    }
+    if (first == nullptr) first = &*superblock;
+    if (superblock->set_uuid != first->set_uuid) return false;
+    ++written_count;
+  }
+  return first != nullptr && written_count < first->layout.data_count;
+}
+
+// Leaves the disks with a superblock to the caller, which knows those of all disks.
 Task<Status> check_formattable(DiskConnector& connector, DiskHandle& disk, bool force, StoredSuperblocks& superblocks) {
-  Result<std::vector<uint8_t>> superblock = co_await read_encoded_superblock(disk);
-  ECVOL_CO_RETURN_IF_ERROR(superblock.status());
-  superblocks[disk.get_address()] = *std::move(superblock);
+  const Result<Superblock> superblock = co_await disk.read_superblock();
+  if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
+  superblocks.emplace(disk.get_address(), superblock);
   ECVOL_CO_RETURN_IF_ERROR(co_await check_disk_unused(connector, disk, EngineOptions().lease_duration));
-  co_return force ? Status{} : co_await disk.check_blank({});
+  co_return force || superblock.ok() ? Status{} : co_await disk.check_blank({});
 }
 
 // Any time can pass between check_formattable() and the reservation, which alone excludes other writers.
 Task<Status> check_unchanged(DiskHandle& disk, bool force, const StoredSuperblocks& superblocks) {
-  const Result<std::vector<uint8_t>> superblock = co_await read_encoded_superblock(disk);
-  ECVOL_CO_RETURN_IF_ERROR(superblock.status());
-  if (*superblock != superblocks.at(disk.get_address())) {
+  const Result<Superblock> superblock = co_await disk.read_superblock();
+  if (absl::IsUnavailable(superblock.status())) co_return superblock.status();
+  if (encode_found_superblock(superblock) != encode_found_superblock(superblocks.at(disk.get_address()))) {
     co_return make_error(ErrorCode::kAborted, "a set has written to disk {} since it was checked; no disk was erased",
                          disk.get_address());
   }
-  co_return force ? Status{} : co_await disk.check_blank({});
+  co_return force || superblock.ok() ? Status{} : co_await disk.check_blank({});
 }
 
 // A disk under two names has lost its first reservation to the second, so a read on that connection fails.
@@ -137,6 +155,15 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   StoredSuperblocks superblocks;
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(
       *disks, [&](DiskHandle& disk) { return check_formattable(connector, disk, options.force, superblocks); }));
+  if (!options.force && !is_format_interrupted(addresses, superblocks)) {
+    for (const std::string& address : addresses) {
+      const Result<Superblock>& superblock = superblocks.at(address);
+      if (!superblock.ok()) continue;
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "disk {} holds a superblock of set {}; --force overwrites it", address,
+                           superblock->set_uuid.to_string());
+    }
+  }
   disks = co_await open_disks(connector, addresses, true);
   if (!disks.ok()) co_return disks.status();
   ECVOL_CO_RETURN_IF_ERROR(co_await run_on_each_disk(*disks, check_still_reserved));
@@ -154,7 +181,7 @@ Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std:
   ECVOL_CO_RETURN_IF_ERROR(
       co_await run_on_each_disk(*disks, [&](DiskHandle& disk) { return clear_disk(disk, *layout, add_progress); }));
 
-  const CheckpointId id{1, 1};
+  const CheckpointId id = kFormatCheckpointId;
   Superblock superblock{.set_uuid = Uuid::generate(),
                         .promised_term = id.term,
                         .layout = *layout,

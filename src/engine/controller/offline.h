@@ -7,10 +7,13 @@
 
 #include "engine/controller/set_status.h"
 #include "engine/disk/disk.h"
+#include "engine/format/superblock.h"
 
 namespace ecvol {
 
 inline constexpr Duration kOfflineConnectTimeout = 5s;
+// The checkpoint that format_set() writes.
+inline constexpr CheckpointId kFormatCheckpointId{1, 1};
 
 using ProgressHandler = std::function<void(uint64_t completed_bytes, uint64_t total_bytes)>;
 
@@ -19,7 +22,8 @@ struct FormatReport {
   uint64_t capacity_bytes = 0;
 };
 
-// Creates a set. Member indexes follow `addresses`. Nothing is written unless every disk is acceptable.
+// Creates a set. Member indexes follow `addresses`. Nothing is written unless every disk is acceptable, as those of an
+// interrupted format are.
 Task<Result<FormatReport>> format_set(DiskConnector& connector, std::vector<std::string> addresses,
                                       FormatOptions options, ProgressHandler progress_handler);
 
