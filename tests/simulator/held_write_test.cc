@@ -488,6 +488,11 @@ TEST_F(HeldUndeterminedRowTest, IntactRowsStayWritable) {
   expect_no_loss();
 }
 
+TEST_F(HeldUndeterminedRowTest, RejournalingSetsItsFeatureFlag) {
+  EXPECT_EQ(write_intact_rows_repeatedly(), Status());
+  EXPECT_EQ(read_superblock(get_disk(1))->checkpoint.feature_flags, kDeferredRecoveryFeatureFlag);
+}
+
 TEST_F(HeldUndeterminedRowTest, RowIsSolvedAfterCrashes) {
   for (const Duration delay : {100ms, 0ms, 0ms, 3ms, 7ms, 13ms, 100ms}) {
     set.run_for(delay);

@@ -232,6 +232,10 @@ TEST_P(UndecidedTrimTest, WholeBlocksAreReadable) {
   set.verify_set();
 }
 
+TEST_P(UndecidedTrimTest, SetsItsFeatureFlag) {
+  EXPECT_EQ(read_superblock(set.get_disk(0))->checkpoint.feature_flags, kDeferredRecoveryFeatureFlag);
+}
+
 TEST_P(UndecidedTrimTest, PartialBlockIsZeroedIfItReturnsBetweenTwoTerms) {
   EXPECT_EQ(set.read_blocks(volume, 0), Status());
   set.crash_controller();

@@ -49,7 +49,7 @@ class Checkpointer {
     log_keeper_.continue_log(checkpoint, std::move(bytes));
   }
   Task<> run(Hooks hooks);
-  // Sets `flag` in the next and all later checkpoints.
+  // Sets `flag` in the next and all later checkpoints. Thread-safe.
   void add_feature_flag(uint32_t flag) { added_feature_flags_ |= flag; }
   // Reads the superblocks and the state log of every connected disk, and repairs and counts what is damaged. Returns
   // the number of repaired blocks.
@@ -112,7 +112,7 @@ class Checkpointer {
   uint64_t switch_sequence_ = 0;  // Never evicted from `uncommitted_`.
   Duration commit_duration_{};    // Of the last checkpoint.
   uint64_t repaired_block_count_ = 0;
-  uint32_t added_feature_flags_ = 0;
+  std::atomic<uint32_t> added_feature_flags_ = 0;
   bool is_final_ = false;
 };
 

@@ -79,6 +79,8 @@ Task<> Destager::rejournal_held_rows() {
              return std::ranges::any_of(rows, [this](uint64_t row) { return held_rows_.contains(row); });
            });
   };
+  // The new intents may have two entries of an undetermined row.
+  if (!undetermined_rows_.empty()) array_.checkpointer.add_feature_flag(kDeferredRecoveryFeatureFlag);
   // A parity that a replay could not solve is absent from the new intent, so its mark has to be durable before that.
   if (!(co_await array_.checkpointer.commit_checkpoint(kNoDeadline, Urgency::kNextInterval)).ok() ||
       !co_await context_.scope.wait_until(wake_, are_batches_finished) || get_tail_batch() != tail_batch) {

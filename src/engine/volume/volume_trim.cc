@@ -325,6 +325,11 @@ Task<StoredTrim> VolumeState::decide_prepared_trim(StoredTrim trim) {
 
 // A longer entry may have to wait for the trims of other volumes to leave a full volume table.
 Task<bool> VolumeState::replace_stored_trim(StoredTrim next_trim) {
+  // Every later stage follows this one.
+  if (next_trim.stage == TrimStage::kCommitted) {
+    services_.checkpointer.add_feature_flag(kDeferredRecoveryFeatureFlag);
+    if (!(co_await services_.checkpointer.commit_checkpoint(kNoDeadline)).ok()) co_return false;
+  }
   for (; !is_ending(); co_await context_.scope.sleep_for(kTrimRetryDelay)) {
     if ((co_await services_.store_trim(id_, next_trim)).is_stored) co_return true;
   }
