@@ -46,6 +46,80 @@ TEST_P(InferredMediaErrorTest, SingleBlockReturnsWithinTheRetryInterval) {
   EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
+// Several blocks of the disk have become unreadable one after another, so each has a later turn than the one before.
+class RefusedBlocksTest : public InferredMediaErrorTest {
+ protected:
+  void add_faults() {
+    for (uint64_t block = 0; block < 48; ++block) {
+      const Home block_home = homes.emplace_back(set.find_home(volume, block));
+      if (block_home.member_index != home.member_index) continue;
+      blocks.push_back(block);
+    }
+    for (const uint64_t block : blocks) disk.add_read_fault(homes[block].disk_block, 1, {.kind = GetParam()});
+  }
+  void read_faulty_blocks() {
+    for (int round = 0; round < 40; ++round) {
+      for (const uint64_t block : blocks) ASSERT_FALSE(set.read_blocks(volume, block).ok());
+      set.run_for(absence_timeout);
+    }
+  }
+
+  std::vector<Home> homes;  // By block.
+  std::vector<uint64_t> blocks;
+};
+
+TEST_P(RefusedBlocksTest, AnyBlockReturnsWithinTheRetryInterval) {
+  add_faults();
+  read_faulty_blocks();
+  disk.clear_read_faults();
+  for (const uint64_t block : std::span(blocks).first(blocks.size() - 1)) {
+    // The whole row is written, so that its destage reads nothing.
+    for (uint64_t other = 0; other < homes.size(); ++other) {
+      if (homes[other].disk_block == homes[block].disk_block) ASSERT_EQ(set.write_blocks(volume, other), Status());
+    }
+  }
+  set.run_for(17 * absence_timeout);
+  EXPECT_EQ(set.read_blocks(volume, blocks.back()), Status());
+}
+
+TEST_P(RefusedBlocksTest, DiscardReadsEachBlockAgain) {
+  add_faults();
+  for (const uint32_t distance : {1, 2}) set.replace_member((home.member_index + distance) % 6);
+  read_faulty_blocks();
+  // The first block stays unreadable, so no retry of it shows that the others have returned.
+  disk.clear_read_faults();
+  disk.add_read_fault(home.disk_block, 1, {.kind = GetParam()});
+  uint64_t next_row = 0;
+  do {
+    const Result<DiscardProgress> progress =
+        set.call(set.get_controller().discard_bad_blocks("", next_row, DistrustedBlockChoice::kKeep));
+    ASSERT_EQ(progress.status(), Status());
+    next_row = progress->next_row;
+  } while (next_row != 0);
+  for (const uint64_t block : blocks) EXPECT_EQ(set.read_blocks(volume, block).ok(), block != 0) << block;
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, RefusedBlocksTest,
+                         testing::Values(ReadFault::Kind::kIoError, ReadFault::Kind::kTimeout));
+
+TEST(RefusedBlockTest, IsRepairedAlthoughNoReadHasBeenRefused) {
+  for (uint32_t failure_count = 1; failure_count <= 6; ++failure_count) {
+    SCOPED_TRACE(failure_count);
+    TestSet set(4, 2);
+    VolumeModel& volume = set.create_full_volume();
+    const Duration absence_timeout = set.get_cluster().get_options().engine.absence_timeout;
+    const Home home = set.find_home(volume, 0);
+    set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kIoError});
+    for (uint32_t count = 0; count < failure_count; ++count) {
+      ASSERT_EQ(set.read_blocks(volume, 0), Status());
+      set.run_for(2 * absence_timeout);
+    }
+    set.get_disk(home.member_index).clear_read_faults();
+    for (const uint32_t distance : {1, 2}) set.remove_member((home.member_index + distance) % 6);
+    EXPECT_EQ(set.read_blocks(volume, 0), Status());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, InferredMediaErrorTest,
                          testing::Values(ReadFault::Kind::kIoError, ReadFault::Kind::kTimeout));
 

@@ -321,6 +321,10 @@ TEST_F(OneCodewordTest, WriteIsNotOmittedFromARowWhoseDamageUsesUpTheParity) {
   EXPECT_FALSE(validity.try_omit({0, validity.get_generation(0)}, {first_row, first_row + 1}));
   EXPECT_TRUE(validity.try_omit({0, validity.get_generation(0)}, {first_row + 1, first_row + 2}));
   validity.complete_repair(1, validity.get_generation(1), RowRange{first_row, first_row + 1});
+  EXPECT_FALSE(validity.try_omit({0, validity.get_generation(0)}, {first_row, first_row + 1}));
+  validity.record_read_back({1, validity.get_generation(1)}, first_row, /*is_readable=*/false);
+  EXPECT_FALSE(validity.try_omit({0, validity.get_generation(0)}, {first_row, first_row + 1}));
+  validity.record_read_back({1, validity.get_generation(1)}, first_row, /*is_readable=*/true);
   EXPECT_TRUE(validity.try_omit({0, validity.get_generation(0)}, {first_row, first_row + 1}));
 }
 

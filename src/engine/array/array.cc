@@ -53,7 +53,8 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
   const auto forward = [this](HomeWrites writes) { post_to_disks(std::move(writes)); };
   for (uint32_t slot = 0; slot < context.layout.get_slot_count(); ++slot) {
     writers_.push_back(std::make_unique<HomeWriter>(context, sessions, validity, checkpointer, overlay,
-                                                    *writer_channels[slot % writer_channels.size()], slot, forward));
+                                                    verification_queue, *writer_channels[slot % writer_channels.size()],
+                                                    slot, forward));
   }
 }
 
@@ -93,6 +94,8 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
 
 uint64_t Array::publish_table_rows(const std::vector<RowUpdate>& updates, Callback on_settled) {
   const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
+  // A held write of the table would stop the log and then every lane, and its entries can be computed again.
+  for (const RowUpdate& update : updates) validity.clear_defects(update.row);
   publish_blocks(updates, /*is_replayed=*/false, *batch);
   start_batch(batch, {});
   return batch->id;

@@ -12,16 +12,20 @@ namespace {
 constexpr size_t kMinComparedRoundBlockCount = 32;
 // A thread that is idle for this fraction of an interval has handled every answer in time.
 constexpr int kResponsiveIdleDivisor = 16;
+// Tenants' rows share the verification queue.
+constexpr size_t kMaxVerifiedRowCount = 4096;
 
 }  // namespace
 
 HomeWriter::HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer,
-                       Overlay& overlay, Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward)
+                       Overlay& overlay, VerificationQueue& verification_queue, Channels& channels, uint32_t slot,
+                       std::function<void(HomeWrites)> forward)
     : context_(context),
       sessions_(sessions),
       validity_(validity),
       checkpointer_(checkpointer),
       overlay_(overlay),
+      verification_queue_(verification_queue),
       channels_(channels),
       slot_(slot),
       forward_(std::move(forward)) {
@@ -169,6 +173,7 @@ bool HomeWriter::is_waiting_for_disk(TimePoint time, uint64_t committed_sequence
 
 void HomeWriter::restart_items(SessionId session_id) {
   generation_.reset();
+  const bool is_evicted = session_id == kNoSession && session_id_ == sessions_.get_statistics(slot_).evicted_session_id;
   session_id_ = session_id;
   has_reported_hold_ = false;
   round_sizer_.reset();
@@ -179,6 +184,8 @@ void HomeWriter::restart_items(SessionId session_id) {
   }
   for (Item& item : queued_) {
     item.next_write = 0;
+    item.needs_verification = is_evicted && slot_ < context_.layout.get_member_count();
+    item.tickets.clear();
     // A new session forgives only part of the lag, or a disk that keeps reconnecting would never be left out.
     item.start_time = std::max(item.start_time, get_time() - context_.options.absence_timeout);
   }
@@ -223,11 +230,35 @@ bool HomeWriter::is_needed_by_damaged_row(const HomeWrites& content) const {
              });
 }
 
+// The writes that were queued at an eviction were planned while their rows had a spare block, so no destage has read
+// those rows whole. A window does that before an omission takes the last spare block, and marks any damage (A12).
+void HomeWriter::request_verifications() {
+  size_t pending_count = 0;
+  for (Item& item : queued_) {
+    if (pending_count >= kMaxVerifiedRowCount) break;
+    if (!item.needs_verification) continue;
+    const size_t previous_count = pending_count;
+    for (const HomeWrites::Write& write : item.content.writes) {
+      // The write that supersedes another one may be from after the eviction, so is_current() does not matter.
+      if (!validity_.is_block_valid(slot_, write.row) ||
+          sessions_.get_readable_members(write.row).get_count() > context_.layout.data_count) {
+        continue;
+      }
+      VerificationTicket& ticket = item.tickets[write.row];
+      if (ticket != nullptr && *ticket == VerificationState::kFinished) continue;
+      if (ticket == nullptr || *ticket == VerificationState::kSkipped) ticket = verification_queue_.add_row(write.row);
+      ++pending_count;
+    }
+    item.needs_verification = pending_count != previous_count;
+  }
+}
+
 // An item that a damaged row needs stays until its lane has rejournaled the row, which may wait for later items.
 bool HomeWriter::omit_items() {
   size_t held_count = 0;
   bool is_holding_tail = false;
-  while (held_count < queued_.size()) {
+  request_verifications();
+  while (held_count < queued_.size() && !queued_[held_count].needs_verification) {
     Item& item = queued_[held_count];
     if (try_omit(item.content)) {
       context_.counters.omitted_home_writes.add(item.content.writes.size());

@@ -6,6 +6,7 @@
 
 #include "engine/array/overlay.h"
 #include "engine/array/round_sizer.h"
+#include "engine/array/verification_queue.h"
 #include "engine/checkpoint/checkpointer.h"
 #include "engine/session/channels.h"
 
@@ -39,7 +40,8 @@ class HomeWriter {
  public:
   // `forward` gets the writes for a disk that has left the slot.
   HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer, Overlay& overlay,
-             Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward);
+             VerificationQueue& verification_queue, Channels& channels, uint32_t slot,
+             std::function<void(HomeWrites)> forward);
   Executor& get_executor() const { return channels_.get_executor(); }
   void start();
   void enqueue_writes(HomeWrites writes);
@@ -51,6 +53,8 @@ class HomeWriter {
     uint64_t settle_sequence = 0;
     TimePoint start_time;
     bool has_omission = false;
+    bool needs_verification = false;  // See request_verifications().
+    VerificationQueue::Tickets tickets{};
 
     void report_flush();
   };
@@ -61,6 +65,7 @@ class HomeWriter {
   void restart_items(SessionId session_id);
   // Returns whether an item remains that a damaged row needs, and that stops the tails (A12).
   bool omit_items();
+  void request_verifications();
   bool is_needed_by_damaged_row(const HomeWrites& content) const;
   void update_tail_hold(bool is_holding);
   void report_held_write();
@@ -83,6 +88,7 @@ class HomeWriter {
   Validity& validity_;
   Checkpointer& checkpointer_;
   Overlay& overlay_;
+  VerificationQueue& verification_queue_;
   Channels& channels_;
   const uint32_t slot_;
   const std::function<void(HomeWrites)> forward_;

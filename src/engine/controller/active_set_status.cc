@@ -75,7 +75,7 @@ SetStatus ActiveSet::get_status() const {
     member.checksum_error_count = statistics.checksum_error_count;
     member.disconnect_count = statistics.disconnect_count;
     member.dirty_bytes = validity_.count_marks(index, RowMark::kDirty) * kBlockSize;
-    member.repairable_bytes = 0;
+    member.repairable_bytes = validity_.get_defects(index).defective_rows.get_count() * kBlockSize;
     for (const RowMark mark : kDefectMarks) member.repairable_bytes += validity_.count_marks(index, mark) * kBlockSize;
     const Member& state = view->slots[index].member;
     member.latency_seconds = to_seconds(view->slots[index].latency.mean);

@@ -7,6 +7,18 @@
 #include "engine/membership/slow_disk_monitor.h"
 
 namespace ecvol {
+namespace {
+
+// A member with a block that no write repairs counts as lost, because that block's row needs all the others (S7).
+bool can_tolerate_eviction(const MemberTable& table, uint32_t slot) {
+  BitMask lost_members = table.sessions.get_lost_members() | BitMask::make_single(slot);
+  for (const uint32_t member : table.layout.get_all_members()) {
+    if (!table.validity.get_defects(member).defective_rows.is_empty()) lost_members.insert(member);
+  }
+  return lost_members.get_count() <= table.layout.parity_count;
+}
+
+}  // namespace
 
 Membership::Membership(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer,
                        JournalTracker& journals, DiskConnector& connector, const TakeoverResult& takeover,
@@ -183,8 +195,9 @@ void Membership::publish_connecting_mirrors() {
 void Membership::evict_lagging_member() {
   for (const uint32_t slot : lag_monitor_.find_slow_slots(is_in_service_ && is_journal_half_full_())) {
     if (slot >= table_.state.slots.size() || !table_.has_session(slot)) continue;
-    if (!table_.state.slots[slot].is_out_of_sync && !table_.check_failure_budget(slot).ok()) continue;
+    if (!table_.state.slots[slot].is_out_of_sync && !can_tolerate_eviction(table_, slot)) continue;
     table_.record_out_of_sync(slot);
+    if (is_in_service_) sessions_.get_statistics(slot).evicted_session_id = sessions_.get_session_id(slot);
     connector_.evict_disk(
         slot, fmt::format("writes take more than {:.1f} s", to_seconds(lag_monitor_.get_lag(slot, get_time()))));
     context_.counters.evictions.add();

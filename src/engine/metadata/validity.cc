@@ -44,6 +44,7 @@ Validity::Validity(const Layout& layout) : layout_(layout), slots_(layout.get_lo
   for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
     for (std::atomic<MarkSet*>& mark_set : slots_[slot].mark_sets)
       mark_set = &mark_sets_.emplace_back(layout.get_row_count(), slot);
+    slots_[slot].defects = &defect_lists_.emplace_back(layout.get_row_count());
   }
   for (const uint32_t member : layout.get_all_members()) slots_[member].member = member;
 }
@@ -168,6 +169,7 @@ void Validity::add_mark(uint32_t slot, RowMark mark, uint64_t row) {
   if (mark == RowMark::kUnreadable) {
     if (is_block_valid(slot, row) && !has_mark(slot, RowMark::kLost, row))
       change_marks(slot, mark, {row, row + 1}, true);
+    slots_[slot].defects.load()->add_media_error(row);
     mark = RowMark::kRepairable;
   }
   change_marks(slot, mark, {row, row + 1}, true);
@@ -183,6 +185,21 @@ void Validity::clear_damage(uint32_t slot, RowRange range) {
     if (count_marks(slot, mark) == 0) continue;
     const std::lock_guard lock(mutex_);
     change_marks(slot, mark, range, false);
+  }
+}
+
+void Validity::record_read_back(DiskReference disk, uint64_t row, bool is_readable) {
+  const std::lock_guard lock(mutex_);
+  DefectList& defects = *slots_[disk.slot].defects.load();
+  if (get_generation(disk.slot) != disk.generation || !is_block_valid(disk.slot, row)) return;
+  is_readable ? defects.erase_rows({row, row + 1}) : defects.add_failed_read_back(row);
+}
+
+void Validity::clear_defects(uint64_t row) {
+  for (const SlotValidity& slot : slots_) {
+    if (!slot.defects.load()->contains(row)) continue;
+    const std::lock_guard lock(mutex_);
+    slot.defects.load()->erase_rows({row, row + 1});
   }
 }
 
@@ -237,13 +254,19 @@ void Validity::mark_dirty(uint32_t slot, RowRange range) {
   change_marks(slot, RowMark::kDirty, {range.begin, std::min(range.end, get_cursor(slot))}, true);
 }
 
-// Whether the row has a damaged block, and fewer than k usable ones without that of the member's primary.
+// Whether the row has a damaged block, and fewer than k usable ones without that of the member's primary. A block that
+// has not been read since a media error counts as damaged.
 bool Validity::is_last_redundancy(uint32_t member, uint64_t row) const {
   const BitMask invalid = get_invalid_members(row);
   bool has_damage = false;
   for (const uint32_t other : invalid) has_damage |= has_mark(other, RowMark::kRepairable, row);
-  return has_damage &&
-         get_readable_members(row, connected_slots_ - BitMask::make_single(member)).get_count() < layout_.data_count;
+  BitMask slots = connected_slots_ - BitMask::make_single(member);
+  for (const uint32_t slot : BitMask{slots}) {
+    if (!get_defects(slot).contains(row) || !is_block_valid(slot, row)) continue;
+    has_damage = true;
+    slots.erase(slot);
+  }
+  return has_damage && get_readable_members(row, slots).get_count() < layout_.data_count;
 }
 
 bool Validity::complete_rebuild_window(uint32_t slot, uint64_t generation, RowRange range,
@@ -354,6 +377,7 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   ++state.generation;
   state.suspected_row.reset();
   state.has_clean_disk = true;
+  state.defects.load()->erase_rows({0, layout_.get_row_count()});
   if (slot < layout_.get_member_count()) end_inherited_distrust(slot);
   state.cursor = cursor;
   update_summary(slot);
@@ -381,6 +405,7 @@ void Validity::exchange_disks(uint32_t mirror_slot) {
   primary.cursor = mirror.cursor.exchange(primary.cursor);
   for (const RowMark mark : kDiskMarks)
     primary.mark_sets[to_index(mark)] = mirror.mark_sets[to_index(mark)].exchange(primary.mark_sets[to_index(mark)]);
+  primary.defects = mirror.defects.exchange(primary.defects);
   std::swap(primary.suspected_row, mirror.suspected_row);
   update_summary(member);
 }
@@ -555,6 +580,8 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
   assign_log_indexes(checkpoint.log_indexes);
   for (uint32_t slot = 0; slot < layout_.get_slot_count(); ++slot) {
     slots_[slot].cursor = slot < checkpoint.slots.size() ? checkpoint.slots[slot].cursor : 0;
+    visit_marked_rows(get_marked_rows(slot, RowMark::kUnreadable),
+                      [&](uint64_t row) { slots_[slot].defects.load()->add_media_error(row); });
     update_summary(slot);
   }
   for (const uint32_t slot : checkpoint.list_slots(SlotRole::kCopyTarget) | checkpoint.list_slots(SlotRole::kFormer))

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "engine/format/superblock.h"
+#include "engine/metadata/defect_list.h"
 #include "engine/metadata/row_set.h"
 
 namespace ecvol {
@@ -118,6 +119,11 @@ class Validity {
   void remove_mark(uint32_t slot, RowMark mark, uint64_t row);
   // Removes every mark but kDirty, because the blocks are getting new content.
   void clear_damage(uint32_t slot, RowRange range);
+  // kUnreadable adds its block to this list, which it leaves only by the next two methods or with its disk.
+  const DefectList& get_defects(uint32_t slot) const { return *slots_[slot].defects.load(); }
+  // For a block of that list that was valid when the read started.
+  void record_read_back(DiskReference disk, uint64_t row, bool is_readable);
+  void clear_defects(uint64_t row);
 
   // Whether writes to `range` may be left out. If so, the rows are invalid afterwards. This needs a committed
   // checkpoint that records the slot as out of sync, and either an invalid row in the range, or a disconnected disk
@@ -200,6 +206,7 @@ class Validity {
     std::atomic<uint64_t> cursor = 0;
     std::atomic<uint64_t> generation = 0;
     std::array<std::atomic<MarkSet*>, kRowMarkCount> mark_sets{};
+    std::atomic<DefectList*> defects = nullptr;
     std::atomic<bool> is_omittable = false;
     std::atomic<uint32_t> member = 0;
     std::atomic<uint64_t> mirror_slots = 0;  // Of a primary.
@@ -227,6 +234,7 @@ class Validity {
 
   const Layout layout_;
   std::deque<MarkSet> mark_sets_;  // By log index, then by mark.
+  std::deque<DefectList> defect_lists_;
   std::vector<SlotValidity> slots_;
   std::atomic<uint64_t> partly_invalid_members_ = 0;
   std::atomic<uint64_t> distrusted_members_ = 0;

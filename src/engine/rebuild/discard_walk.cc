@@ -1,6 +1,7 @@
 // The operator's discard of bad blocks: the only walk that gives up unknown blocks of a volume's rows (A7).
 #include <algorithm>
 
+#include "engine/array/refused_reads.h"
 #include "engine/rebuild/walker.h"
 
 namespace ecvol {
@@ -72,6 +73,8 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   const TimePoint deadline = get_time() + context_.options.io_timeout / 2;
   DiscardProgress progress;
   const RowPredicate is_selected = selection ? selection : [](uint64_t) { return true; };
+  const uint64_t end_row =
+      co_await retry_refused_reads(array_, workers_.front()->get_channels(), first_row, is_selected, deadline);
   if (first_row == 0) progress.blocked_row_count = co_await release_undetermined_rows(is_selected);
   // The windows may need space in the checksum log.
   for (const uint64_t row : selection ? std::vector<uint64_t>() : array_.checksums.get_blocking_rows()) {
@@ -112,7 +115,9 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   for (progress.next_row = first_row; is_successful;) {
     std::vector<uint64_t> rows = list_damaged_rows(progress.next_row, {RowMark::kLost, RowMark::kRepairable});
     keep_rows_of_first_kind(array_, rows);
-    progress.next_row = rows.empty() ? 0 : rows.back() + 1;
+    std::erase_if(rows, [&](uint64_t row) { return row >= end_row; });
+    const bool is_finished = rows.empty();
+    progress.next_row = is_finished ? end_row % context_.layout.get_row_count() : rows.back() + 1;
     std::erase_if(rows, [&](uint64_t row) { return !is_selected(row) || array_.undetermined_rows.contains(row); });
     if (rows.empty()) {
       co_await yield_execution();
@@ -122,7 +127,7 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
     } else {
       is_successful = false;
     }
-    if (progress.next_row == 0 || get_time() >= deadline) break;
+    if (is_finished || get_time() >= deadline) break;
   }
   co_await pipeline.finish_windows();
   if (progress.discarded_row_count != 0) {

@@ -73,7 +73,9 @@ uint64_t Walker::count_pending_repairs() const {
     uint64_t settled_count = waiting.has_pending_step() ? 0 : waiting.get_count();
     for (const uint64_t row : array_.undetermined_rows.list_rows())
       settled_count += validity_.has_mark(member, RowMark::kRepairable, row) ? 1 : 0;
-    const uint64_t marked_count = validity_.count_marks(member, RowMark::kRepairable);
+    // The repair of a media error ends with its read-back.
+    const uint64_t marked_count = std::max(validity_.count_marks(member, RowMark::kRepairable),
+                                           validity_.get_defects(member).unconfirmed_rows.get_count());
     pending_count += marked_count - std::min(marked_count, settled_count);
   }
   return pending_count;
@@ -143,10 +145,11 @@ Task<bool> Walker::advance_scrub() {
   const uint64_t repaired_metadata_count = co_await array_.checkpointer.scrub_metadata();
   scrub.repaired_block_count += repaired_metadata_count;
   if (!co_await wait_for_repairs(is_cancelled)) co_return is_cancelled();
-  if (const uint64_t pending_count = count_pending_repairs(); pending_count != 0) {
-    scrub.repaired_block_count -= std::min(scrub.repaired_block_count, pending_count);
-    scrub.corrupt_row_count = std::max(scrub.corrupt_row_count, pending_count);
-  }
+  uint64_t unrepaired_count = count_pending_repairs();
+  for (const uint32_t member : context_.layout.get_all_members())
+    unrepaired_count += validity_.get_defects(member).defective_rows.get_count();
+  scrub.repaired_block_count -= std::min(scrub.repaired_block_count, unrepaired_count);
+  scrub.corrupt_row_count = std::max(scrub.corrupt_row_count, unrepaired_count);
   // The scrub has not verified the bad blocks, for which alone the distrust matters.
   if (scrub.corrupt_row_count == 0 && validity_.count_bad_blocks() == 0 && co_await verify_suspected_rows())
     validity_.trust_scrubbed_members();

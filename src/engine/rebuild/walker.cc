@@ -5,6 +5,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "engine/array/refused_reads.h"
+#include "engine/rebuild/read_back.h"
 #include "engine/rebuild/rebuild_estimate.h"
 
 namespace ecvol {
@@ -58,9 +60,13 @@ void Walker::start() {
     };
     tasks.spawn(
         run_passes(changed, can_start_rebuild, [this, slot] { return advance_cursors(get_assignment(slot).group); }));
-    tasks.spawn(run_passes(
-        array_.damage_marked, [this, slot] { return get_target(slot) && has_marked_rows(slot); },
-        [this, slot] { return repair_marked_rows(slot); }));
+    const auto can_repair = [this, slot] {
+      return get_target(slot) && (has_marked_rows(slot) || needs_read_backs(slot));
+    };
+    tasks.spawn(run_passes(array_.damage_marked, can_repair, [this, slot] {
+      if (needs_read_backs(slot)) start_read_backs(slot);
+      return repair_marked_rows(slot);
+    }));
   }
   tasks.spawn(run_passes(changed, [this] { return can_scrub(); }, [this] { return advance_scrub(); }));
   tasks.spawn(run_passes(changed, [this] { return can_compute_checksums(); }, [this] { return compute_checksums(); }));
@@ -85,10 +91,22 @@ Task<> Walker::follow_membership() {
     if (previous_ticket != session_ticket) {
       std::ranges::for_each(waiting_rows_, &WaitingRows::request_retry);
       has_unverified_losses_ = true;
+      queue_unmarked_refused_rows(array_);
     }
     array_.damage_marked.notify_all();
     co_await array_.sessions.changed.wait(ticket);
   }
+}
+
+void Walker::start_read_backs(uint32_t slot) {
+  read_back_slots_.insert(slot);
+  context_.scope.get_tasks().spawn(run_read_backs(slot));
+}
+
+Task<> Walker::run_read_backs(uint32_t slot) {
+  WindowWorker& worker = *workers_.front();
+  co_await run_on(worker.get_executor(), read_back_repaired_blocks(array_, worker.get_channels(), slot));
+  read_back_slots_.erase(slot);
 }
 
 bool Walker::can_advance_cursor(uint32_t slot) const {

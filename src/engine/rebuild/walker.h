@@ -64,6 +64,11 @@ class Walker {
   // Starts the repairs that a change of the membership makes possible.
   Task<> follow_membership();
   void handle_findings(const WindowResult& result);
+  bool needs_read_backs(uint32_t slot) const {
+    return !read_back_slots_.contains(slot) && !validity_.get_defects(slot).is_empty();
+  }
+  void start_read_backs(uint32_t slot);
+  Task<> run_read_backs(uint32_t slot);
 
   // unreadable_blocks.cc
   // The data blocks without a lost mark that `slots` cannot supply, or with `needs_spare_block` cannot verify.
@@ -137,6 +142,7 @@ class Walker {
   std::vector<RebuildProgress> progress_;
   std::vector<uint64_t> progress_generations_;  // Of each slot, when its last pass of the rebuild began.
   BitMask advancing_slots_;
+  BitMask read_back_slots_;          // Those for which run_read_backs() is running.
   std::vector<uint64_t> next_rows_;  // Of each advancing slot, the end of its last window.
   RebuildSpeeds speeds_;
   std::deque<WaitingRows> waiting_rows_;  // By slot.

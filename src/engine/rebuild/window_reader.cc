@@ -180,6 +180,8 @@ void WindowReader::store_block(uint32_t slot, SessionId session_id, const BlockR
   if (status.ok()) {
     row.present.insert(position);
     row.blocks[position] = std::move(io.blocks[read.buffer_index]);
+    if (array_.validity.get_defects(slot).contains(row.row) && array_.sessions.get_session_id(slot) == session_id)
+      array_.validity.record_read_back({slot, array_.validity.get_generation(slot)}, row.row, /*is_readable=*/true);
     return;
   }
   const bool is_primary = !row.mirrored.contains(position);

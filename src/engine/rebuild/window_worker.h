@@ -89,6 +89,7 @@ class WindowWorker {
                std::shared_ptr<RemoteDecoders> remote_decoders)
       : role(thread_role), array_(array), channels_(channels), remote_decoders_(std::move(remote_decoders)) {}
   Executor& get_executor() const { return channels_.get_executor(); }
+  Channels& get_channels() const { return channels_; }
   // Any thread.
   bool are_members_local() const { return channels_.are_members_local(); }
 

@@ -152,8 +152,12 @@ absl::InlinedVector<ByteRange, 1> Channels::Request::list_ranges() const {
 }
 
 bool Channels::try_admit_read(Request& request) {
-  const FailedReads& failed_reads = sessions_.get_activity(request.slot).failed_reads;
+  FailedReads& failed_reads = sessions_.get_activity(request.slot).failed_reads;
   if (failed_reads.is_empty()) return true;
+  if (request.io.length == kBlockSize) {
+    failed_reads.take_free_turn(request.list_ranges().front().offset, executor_.get_time(),
+                                context_.timeouts.failed_read_retry_interval);
+  }
   FailedReads::State state = FailedReads::State::kNormal;
   for (const ByteRange& range : request.list_ranges())
     state = std::max(state, failed_reads.get_state(range, executor_.get_time()));

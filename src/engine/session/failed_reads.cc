@@ -21,6 +21,35 @@ void FailedReads::set_disk(const Uuid& disk_uuid) {
   update_bounds();
 }
 
+void FailedReads::take_free_turn(uint64_t offset, TimePoint now, Duration retry_interval) {
+  if (!may_contain({offset, kBlockSize})) return;
+  const std::lock_guard lock(mutex_);
+  const auto block = blocks_.find(offset);
+  if (block == blocks_.end() || now >= block->second.retry_time || now < free_turn_time_) return;
+  block->second.retry_time = now;
+  free_turn_time_ = now + retry_interval;
+}
+
+void FailedReads::allow_retry(uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  if (const auto block = blocks_.find(offset); block != blocks_.end()) block->second.retry_time = TimePoint::min();
+}
+
+void FailedReads::finish_retry() {
+  const std::lock_guard lock(mutex_);
+  is_recovering_ = false;
+}
+
+std::vector<uint64_t> FailedReads::list_unreadable_blocks() const {
+  if (is_empty()) return {};
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t> offsets;
+  for (const auto& [offset, block] : blocks_) {
+    if (block.is_unreadable()) offsets.push_back(offset);
+  }
+  return offsets;
+}
+
 FailedReads::State FailedReads::get_state(ByteRange range, TimePoint now) const {
   State state = State::kNormal;
   if (!may_contain(range)) return state;
@@ -36,7 +65,8 @@ TimePoint FailedReads::get_retry_time(uint64_t offset) const {
   if (!may_contain({offset, kBlockSize})) return TimePoint::min();
   const std::lock_guard lock(mutex_);
   const auto block = blocks_.find(offset);
-  return block == blocks_.end() || is_recovering_ ? TimePoint::min() : block->second.retry_time;
+  return block == blocks_.end() || is_recovering_ ? TimePoint::min()
+                                                  : std::min(block->second.retry_time, free_turn_time_);
 }
 
 void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval,
@@ -73,6 +103,7 @@ void FailedReads::add_failure(IsolatedBlock& block, TimePoint now, Duration retr
   ++block.failure_count;
   if (!block.is_unreadable()) return;
   is_recovering_ = false;
+  free_turn_time_ = now + retry_interval;
   const int64_t block_count =
       std::ranges::count_if(blocks_, [](const auto& entry) { return entry.second.is_unreadable(); });
   block.retry_time = now + retry_interval * std::min(block_count, kMaxRetryIntervalCount);

@@ -8,6 +8,7 @@
 //
 // Reading such a block again may cost a session, so a disk's unreadable blocks are retried at a fixed total rate. Once
 // a retry has succeeded, all are retried until one fails. The first retries of a disk whose reads hang come sooner.
+// Each block has its own turn. If none has used a turn for a whole interval, the next block that is read takes one.
 #pragma once
 
 #include <atomic>
@@ -30,6 +31,14 @@ class FailedReads {
 
   // Forgets the blocks of another disk.
   void set_disk(const Uuid& disk_uuid);
+  // Precedes the read of the single block at `offset`, which takes a turn if one is free.
+  void take_free_turn(uint64_t offset, TimePoint now, Duration retry_interval);
+  // Admits reads of the block at `offset` until the next one fails.
+  void allow_retry(uint64_t offset);
+  // Follows that read. Its success then admits no other block.
+  void finish_retry();
+  // The offsets of the blocks that count as unreadable, in ascending order.
+  std::vector<uint64_t> list_unreadable_blocks() const;
   // The highest state of a block in `range`.
   State get_state(ByteRange range, TimePoint now) const;
   // The time until which the block at `offset` has a media error without being read, or TimePoint::min().
@@ -65,6 +74,7 @@ class FailedReads {
   mutable std::mutex mutex_;
   Uuid disk_uuid_;
   bool is_recovering_ = false;  // The last retry has succeeded.
+  TimePoint free_turn_time_;
   std::deque<Failure> recent_failures_;
   std::map<uint64_t, IsolatedBlock> blocks_;  // By offset.
   std::atomic<uint64_t> first_offset_ = 0;

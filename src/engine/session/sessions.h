@@ -38,6 +38,7 @@ struct SlotStatistics {
     disconnect_count = source.disconnect_count.load();
   }
 
+  std::atomic<SessionId> evicted_session_id = kNoSession;  // The last one that was ended only for the disk's slowness.
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<uint64_t> written_bytes = 0;
   // Each checkpoint records these two.

@@ -1,0 +1,17 @@
+# When a media error counts as repaired
+
+A slow member's eviction [lost blocks](bugs/slow-member-is-left-out-of-damaged-rows.md) of rows whose unreadable sectors had been rewritten without success.
+
+| Option | Result |
+|---|---|
+| Never evict a member if that leaves no redundancy | Three tests of 2+1 sets failed: writes missed the reply bound beside one slow disk, and a disk that never answers a home write held the journal for good. It would not cover a disk that is absent for a moment either. |
+| Read the block back in its repair window, and keep the mark if that fails | Not built. A hung read would hold the window's fence at each retry, and a tenant's write removes the mark anyway. |
+| A list of blocks that no read has returned since their media error, and a task that reads them back | Chosen. It needs no fence, and covers repairs and tenants' writes alike. |
+
+What went wrong on the way:
+
+- One read for each block kept a scrub waiting beyond its test's timeout, with 1,024 repaired blocks on a disk that takes 40 ms. A read now has up to 64 blocks, and is split after an error.
+- Holding the writes of the checksum table's rows stopped the journal of a 2+1 set with a dead member (`TableMediaErrorTest.DiskFailureDuringAWriteToAnUnreadableRowFailsNoWrite`). A new write of such a row now takes it off the list.
+
+The list is not stored, because a new mark would need a feature flag in every set that has had a media error. After a takeover, a sector that stays unreadable is unknown until a read or a scrub meets it again.
+An eviction still reads the rows of its queued writes then.

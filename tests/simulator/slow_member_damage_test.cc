@@ -1,0 +1,132 @@
+// A member that is only slow or briefly absent costs no data, although other members have unreadable sectors.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// Member 0 is dead, and member 1 gets the media errors.
+class SlowMemberDamageTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kDamagedMember = 1;
+  static constexpr uint32_t kSlowMember = 2;
+
+  SlowMemberDamageTest() {
+    for (uint64_t block = 0; damaged_blocks_.size() < 8; ++block) {
+      if (set_.find_home(volume_, block).member_index == kDamagedMember) damaged_blocks_.push_back(block);
+    }
+  }
+
+  void add_media_errors(bool is_cleared_by_write) {
+    for (const uint64_t block : damaged_blocks_) {
+      set_.get_disk(kDamagedMember)
+          .add_read_fault(set_.find_home(volume_, block).disk_block, 1, {.is_cleared_by_write = is_cleared_by_write});
+    }
+  }
+
+  // The slow member's blocks in the damaged rows.
+  std::vector<uint64_t> list_neighbor_blocks() {
+    std::set<uint64_t> disk_blocks;
+    for (const uint64_t block : damaged_blocks_) disk_blocks.insert(set_.find_home(volume_, block).disk_block);
+    std::vector<uint64_t> blocks;
+    for (uint64_t block = 0; block < damaged_blocks_.back() + 64; ++block) {
+      const Home home = set_.find_home(volume_, block);
+      if (home.member_index == kSlowMember && disk_blocks.contains(home.disk_block)) blocks.push_back(block);
+    }
+    return blocks;
+  }
+
+  void delay_home_writes() {
+    set_.get_disk(kSlowMember).set_delay_function([this](const OperationInfo& operation) {
+      return operation.is_write() && set_.is_in_stripe_area(operation) ? 9 * absence_timeout_ / 10 : Duration();
+    });
+  }
+
+  void write_beside_slow_member(const std::vector<uint64_t>& blocks) {
+    ASSERT_FALSE(blocks.empty());
+    delay_home_writes();
+    for (const uint64_t block : blocks) ASSERT_EQ(set_.write_blocks(volume_, block), Status());
+    set_.run_for(10 * absence_timeout_);
+    set_.get_disk(kSlowMember).set_delay_function(nullptr);
+    set_.run_for(10 * absence_timeout_);
+  }
+
+  void expect_no_loss() {
+    for (const uint64_t block : damaged_blocks_) EXPECT_EQ(set_.read_blocks(volume_, block), Status()) << block;
+    EXPECT_EQ(set_.get_status().members[kSlowMember].state, MemberState::kInSync);
+    EXPECT_EQ(set_.get_status().bad_block_count, 0);
+  }
+
+  const Duration absence_timeout_ = make_cluster_options(4, 2).engine.absence_timeout;
+  TestSet set_{4, 2};
+  VolumeModel& volume_ = set_.create_full_volume();
+  std::vector<uint64_t> damaged_blocks_;
+};
+
+TEST_F(SlowMemberDamageTest, MemberIsKeptBesideBlocksThatNoWriteRepairs) {
+  add_media_errors(/*is_cleared_by_write=*/false);
+  set_.complete_scrub();
+  set_.remove_member(0);
+  write_beside_slow_member(list_neighbor_blocks());
+  EXPECT_EQ(set_.get_status().counters.at("evictions"), 0);
+  expect_no_loss();
+}
+
+TEST_F(SlowMemberDamageTest, EvictionVerifiesTheRowsOfQueuedWrites) {
+  add_media_errors(/*is_cleared_by_write=*/true);
+  set_.remove_member(0);
+  write_beside_slow_member(list_neighbor_blocks());
+  EXPECT_GT(set_.get_status().counters.at("evictions"), 0);
+  expect_no_loss();
+}
+
+TEST_F(SlowMemberDamageTest, BlocksThatNoWriteRepairsKeepTheQueuedWritesOfAnAbsentMember) {
+  add_media_errors(/*is_cleared_by_write=*/false);
+  set_.complete_scrub();
+  // Neither a repair nor a tenant's write proves that a sector is readable.
+  for (const uint64_t block : damaged_blocks_) ASSERT_EQ(set_.write_blocks(volume_, block), Status());
+  set_.wait_until_destaged();
+  const std::vector<uint64_t> blocks = list_neighbor_blocks();
+  set_.remove_member(0);
+  delay_home_writes();
+  for (const uint64_t block : blocks) ASSERT_EQ(set_.write_blocks(volume_, block), Status());
+  set_.run_for(absence_timeout_ / 2);
+  set_.remove_member(kSlowMember);
+  set_.run_for(4 * absence_timeout_);
+  set_.get_disk(kSlowMember).set_delay_function(nullptr);
+  set_.get_disk(kSlowMember).power_on();
+  set_.run_for(20 * absence_timeout_);
+  expect_no_loss();
+}
+
+TEST_F(SlowMemberDamageTest, ScrubCountsOnlyBlocksThatAreReadableAgainAsRepaired) {
+  add_media_errors(/*is_cleared_by_write=*/false);
+  set_.complete_scrub();
+  EXPECT_EQ(set_.get_status().scrub.repaired_block_count, 0);
+  EXPECT_EQ(set_.get_status().scrub.corrupt_row_count, damaged_blocks_.size());
+  set_.get_disk(kDamagedMember).clear_read_faults();
+  add_media_errors(/*is_cleared_by_write=*/true);
+  set_.complete_scrub();
+  EXPECT_EQ(set_.get_status().scrub.repaired_block_count, damaged_blocks_.size());
+  EXPECT_EQ(set_.get_status().scrub.corrupt_row_count, 0);
+}
+
+TEST_F(SlowMemberDamageTest, MemberWithBlocksThatNoWriteRepairsIsFailing) {
+  add_media_errors(/*is_cleared_by_write=*/false);
+  set_.complete_scrub();
+  EXPECT_EQ(set_.get_status().tolerated_failure_count, 1);
+  set_.wait_until([](const SetStatus& status) { return !status.members[kDamagedMember].failure_symptom.empty(); });
+}
+
+TEST_F(SlowMemberDamageTest, ScrubSucceedsWhenTheErrorsHaveEnded) {
+  add_media_errors(/*is_cleared_by_write=*/false);
+  set_.complete_scrub();
+  set_.run_for(40 * absence_timeout_);
+  set_.get_disk(kDamagedMember).clear_read_faults();
+  set_.complete_scrub();
+  EXPECT_EQ(set_.get_status().scrub.corrupt_row_count, 0);
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
