@@ -35,9 +35,6 @@ inline constexpr char kMaxIopsAttribute[] = "max_iops";
 inline constexpr char kMaxBytesPerSecondAttribute[] = "max_bytes_per_second";
 inline constexpr char kIdentitiesAttribute[] = "identities";
 inline constexpr char kReadOnlyIdentitiesAttribute[] = "read_only_identities";
-// Makes a volume single-writer unless a rule or kSingleWriterAttribute says otherwise. Every new volume gets it, and
-// those of format versions 1 and 2 lack it.
-inline constexpr char kSingleWriterDefaultAttribute[] = "exclusive";
 
 std::vector<std::string> list_attribute_identities(const VolumeAttributes& attributes, const char* key);
 

@@ -352,6 +352,82 @@ TEST(CatalogDamageTest, VolumesOfALostTableBlockAreRecoveredWithTheirData) {
   set.verify_set();
 }
 
+TEST(CatalogDamageTest, RecoveredVolumeHasOneWriterAndItsUndoLogsAreFreed) {
+  CatalogSet set(3, 2);
+  set.start_set();
+  for (const char* const name : {"old", "unchanged", "new"}) {
+    set.forget_snapshot(set.create_snapshot(set.first, name));
+    if (std::string_view(name) != "unchanged") set.fill_volume(set.first);
+  }
+  set.stop_set();
+  set.store_block(kTableBlock, Block::copy_from(std::vector<uint8_t>(kBlockSize, 0xff).data()));
+  set.start_set();
+  set.restore_catalog();
+  const std::vector<VolumeInfo> volumes = set.call(set.get_controller().list_volumes()).value();
+  EXPECT_EQ(volumes.size(), 2);
+  for (const VolumeInfo& volume : volumes) EXPECT_TRUE(volume.attributes.contains(kSingleWriterDefaultAttribute));
+  set.first.name = "recovered-1";
+  set.second.name = "recovered-2";
+  set.verify_set();
+}
+
+TEST(CatalogDamageTest, RestorationGivesUpNothingThatIsReadableAgain) {
+  for (const ReadFault::Kind kind : {ReadFault::Kind::kMediaError, ReadFault::Kind::kIoError}) {
+    for (const bool is_table_lost : {false, true}) {
+      SCOPED_TRACE(fmt::format("kind={} is_table_lost={}", static_cast<int>(kind), is_table_lost));
+      CatalogSet set(3, 2);
+      if (is_table_lost) set.store_block(kTableBlock, Block::copy_from(std::vector<uint8_t>(kBlockSize, 0xff).data()));
+      for (const uint32_t copy : {0, 1}) {
+        const BlockLocation location = set.locate_block(kMapBlock, copy);
+        for (const uint32_t position : {location.position, 3U, 4U}) {
+          const Home home = set.get_home({location.row, position});
+          set.get_disk(home.member_index)
+              .add_read_fault(home.disk_block, 1, {.kind = kind, .is_cleared_by_write = false});
+        }
+      }
+      set.start_set();
+      set.run_for(1s);
+      ASSERT_TRUE(set.get_status().is_catalog_damaged);
+      for (SimulatedDisk& disk : set.get_cluster().get_disks()) disk.clear_read_faults();
+      // A repetition in the next term gives up only the table.
+      std::ignore = set.call(set.get_controller().restore_catalog());
+      set.run_for(1s);
+      set.wait_until(is_serving);
+      if (set.get_status().is_catalog_damaged) set.restore_catalog();
+      if (is_table_lost) set.first.name = "recovered-1";
+      if (is_table_lost) set.second.name = "recovered-2";
+      set.verify_set();
+    }
+  }
+}
+
+TEST(CatalogDamageTest, RestorationWaitsForAnUnreachableMember) {
+  for (const bool is_replaced : {false, true}) {
+    CatalogSet set(3, 2);
+    const Home intact_home = set.get_home(set.locate_block(kMapBlock, 0));
+    for (const uint32_t copy : {0, 1}) {
+      const BlockLocation location = set.locate_block(kMapBlock, copy);
+      for (const uint32_t position : {location.position, 3U, 4U}) {
+        const Home home = set.get_home({location.row, position});
+        if (home.member_index != intact_home.member_index)
+          set.get_disk(home.member_index).get_media().flip_bits(home.disk_block);
+      }
+    }
+    set.get_disk(intact_home.member_index).power_off();
+    set.start_set();
+    ASSERT_TRUE(set.get_status().is_catalog_damaged);
+    EXPECT_TRUE(absl::IsFailedPrecondition(set.call(set.get_controller().restore_catalog())));
+    if (is_replaced) {
+      set.replace_member(intact_home.member_index);
+      set.restore_catalog();
+      continue;
+    }
+    set.get_disk(intact_home.member_index).power_on();
+    set.wait_until([](const SetStatus& status) { return is_serving(status) && !status.is_catalog_damaged; });
+    set.verify_volumes();
+  }
+}
+
 TEST(CatalogDamageTest, CrashDuringTheRestorationFreesNoRecoverableExtent) {
   for (Duration delay = 0us; delay < 4ms; delay += 200us) {
     CatalogSet set(3, 2);

@@ -8,6 +8,7 @@
 #include "engine/catalog/catalog_arbiter.h"
 #include "engine/catalog/catalog_entries.h"
 #include "engine/catalog/catalog_store.h"
+#include "engine/catalog/lost_owners.h"
 
 namespace ecvol {
 namespace {
@@ -291,7 +292,8 @@ Task<bool> CatalogStore::store_outdated_rows() {
   co_return co_await store_row(0);
 }
 
-Task<bool> CatalogStore::restore_catalog() {
+Task<bool> CatalogStore::restore_catalog(bool are_rows_current) {
+  std::map<uint32_t, OwnedExtents> owned_extents;
   std::map<uint32_t, uint32_t> extent_counts;  // Of the volumes that have extents and no entry.
   uint32_t last_volume_id =
       std::max(header_.last_volume_id, table_indexes_.empty() ? 0 : table_indexes_.rbegin()->first);
@@ -299,8 +301,13 @@ Task<bool> CatalogStore::restore_catalog() {
     const ExtentOwner owner = get_extent_owner(extent);
     if (owner.volume_id == ExtentOwner::kFree || owner.volume_id == ExtentOwner::kUnknown) continue;
     last_volume_id = std::max(last_volume_id, owner.volume_id);
-    if (has_lost_volumes_ && !table_indexes_.contains(owner.volume_id))
-      extent_counts[owner.volume_id] = std::max(extent_counts[owner.volume_id], owner.volume_extent + 1);
+    if (!has_lost_volumes_ || table_indexes_.contains(owner.volume_id)) continue;
+    extent_counts[owner.volume_id] = std::max(extent_counts[owner.volume_id], owner.volume_extent + 1);
+    owned_extents[owner.volume_id][owner.volume_extent] = extent;
+  }
+  for (const auto& [owner_id, extents] : owned_extents) {
+    if (co_await is_undo_log(array_, lane_.get_channels(), owner_id, extents, are_rows_current))
+      extent_counts.erase(owner_id);
   }
   header_.last_volume_id = std::min<uint64_t>(uint64_t{last_volume_id} + (is_header_lost_ ? kLostHeaderIdGap : 0),
                                               ExtentOwner::kUnknown - 1);
@@ -321,6 +328,7 @@ Task<bool> CatalogStore::restore_catalog() {
                       .size = std::min(extent_count * layout_.get_extent_size(), layout_.get_capacity()),
                       .name = fmt::format("recovered-{}", volume_id)};
     while (names.contains(entry.name)) entry.name += '_';
+    entry.attributes.emplace(kSingleWriterDefaultAttribute, "");
     if (template_ids.contains(volume_id)) entry.attributes.emplace(kTemplateAttribute, "");
     if (can_store_volume(entry) && !co_await store_volume(std::move(entry))) co_return false;
   }

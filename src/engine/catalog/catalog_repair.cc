@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "engine/catalog/catalog.h"
+#include "engine/catalog/catalog_recheck.h"
 
 namespace ecvol {
 namespace {
@@ -166,6 +167,12 @@ Task<std::optional<std::vector<uint64_t>>> Catalog::rewrite_volume_rows(std::vec
 }
 
 Task<Status> Catalog::restore_catalog() {
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_pending_change(/*name=*/"", context_.get_io_deadline()));
+  if (totals_.is_damaged) {
+    const Status status = co_await confirm_catalog_loss(array_, catalog_lane_, store_);
+    // Another request may have restored it meanwhile.
+    if (totals_.is_damaged) ECVOL_CO_RETURN_IF_ERROR(status);
+  }
   const TimePoint deadline = context_.get_io_deadline();
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_pending_change(/*name=*/"", deadline));
   if (!totals_.is_damaged) co_return absl::FailedPreconditionError("the catalog is not damaged");
@@ -173,7 +180,12 @@ Task<Status> Catalog::restore_catalog() {
 }
 
 Task<> Catalog::commit_restoration() {
-  if (!co_await commit_snapshot_epoch() || !co_await store_.restore_catalog()) co_return;
+  const TimePoint deadline = get_time() + context_.options.io_timeout / 2;
+  std::vector<Task<bool>> trims;
+  for (const VolumeLane& volume_lane : volume_lanes_)
+    trims.push_back(run_on(volume_lane.lane->get_executor(), volume_lane.lane->wait_until_trimmed(deadline)));
+  const bool are_rows_current = std::ranges::count(co_await run_all(std::move(trims)), false) == 0;
+  if (!co_await commit_snapshot_epoch() || !co_await store_.restore_catalog(are_rows_current)) co_return;
   co_await expire_all_snapshots();
   load_volumes();
   co_await update_templates();

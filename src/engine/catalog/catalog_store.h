@@ -28,10 +28,13 @@ class CatalogStore {
   const std::string& get_damage() const { return damage_; }
   // Whether the load found the header unreadable, or older than other blocks.
   bool is_header_lost() const { return is_header_lost_; }
+  // Whether a member that the load could not read may decide a block that is in doubt.
+  bool may_member_decide_doubt() const { return doubt_.has_unreachable_member; }
   // Rewrites the rows in which the load found a wrong block, or one of format version 1.
   Task<bool> store_outdated_rows();
-  // Makes the omissions permanent. Extents whose volume's entry is lost get a new entry.
-  Task<bool> restore_catalog();
+  // Makes the omissions permanent. Extents whose volume's entry is lost get a new entry, unless they are an undo log.
+  // `are_rows_current` says that no lane caches a write to such an extent.
+  Task<bool> restore_catalog(bool are_rows_current);
 
   // These include the changes that are not committed yet.
   uint32_t get_last_volume_id() const { return header_.last_volume_id; }

@@ -9,6 +9,10 @@
 
 namespace ecvol {
 
+// This attribute makes a volume single-writer unless a rule or a stored setting says otherwise. Every new volume gets
+// it, and those of format versions 1 and 2 lack it.
+inline constexpr char kSingleWriterDefaultAttribute[] = "exclusive";
+
 // No value is 0, so a revocation keeps the encoded size and succeeds in a full volume table.
 enum class AttachmentState : uint8_t { kActive = 1, kRevoked = 2 };
 
