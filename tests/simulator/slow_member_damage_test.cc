@@ -116,7 +116,22 @@ TEST_F(SlowMemberDamageTest, MemberWithBlocksThatNoWriteRepairsIsFailing) {
   add_media_errors(/*is_cleared_by_write=*/false);
   set_.complete_scrub();
   EXPECT_EQ(set_.get_status().tolerated_failure_count, 1);
-  set_.wait_until([](const SetStatus& status) { return !status.members[kDamagedMember].failure_symptom.empty(); });
+  EXPECT_NE(set_.get_status().members[kDamagedMember].failure_symptom, "");
+}
+
+TEST_F(SlowMemberDamageTest, ScrubCountsNoRepairThatItsDiskHasLost) {
+  SimulatedDisk& disk = set_.get_disk(kDamagedMember);
+  std::vector<uint64_t> disk_blocks;
+  for (const uint64_t block : damaged_blocks_) disk_blocks.push_back(set_.find_home(volume_, block).disk_block);
+  for (const uint64_t disk_block : disk_blocks) disk.get_media().flip_bits(disk_block);
+  disk.set_write_fault_function([&](const OperationInfo&, uint64_t disk_block) {
+    const bool is_lost = disk_block == disk_blocks[2] || disk_block == disk_blocks[5];
+    return is_lost ? WriteFault{WriteFault::Kind::kLost} : WriteFault{};
+  });
+  set_.complete_scrub();
+  disk.set_write_fault_function(nullptr);
+  EXPECT_EQ(set_.get_status().scrub.repaired_block_count, damaged_blocks_.size() - 2);
+  EXPECT_EQ(set_.get_status().scrub.corrupt_row_count, 2);
 }
 
 TEST_F(SlowMemberDamageTest, ScrubSucceedsWhenTheErrorsHaveEnded) {

@@ -75,7 +75,7 @@ SetStatus ActiveSet::get_status() const {
     member.checksum_error_count = statistics.checksum_error_count;
     member.disconnect_count = statistics.disconnect_count;
     member.dirty_bytes = validity_.count_marks(index, RowMark::kDirty) * kBlockSize;
-    member.repairable_bytes = validity_.get_defects(index).defective_rows.get_count() * kBlockSize;
+    member.repairable_bytes = 0;
     for (const RowMark mark : kDefectMarks) member.repairable_bytes += validity_.count_marks(index, mark) * kBlockSize;
     const Member& state = view->slots[index].member;
     member.latency_seconds = to_seconds(view->slots[index].latency.mean);
@@ -89,6 +89,11 @@ SetStatus ActiveSet::get_status() const {
     if (const auto diagnosis = view->slots[index].failure_detector.get_diagnosis(checkpoint.slots[index].disk_uuid)) {
       member.failure_symptom = diagnosis->symptom;
       member.is_unreliable = diagnosis->is_recent;
+    }
+    if (const uint64_t count = validity_.get_defects(index).defective_rows.get_count(); count != 0) {
+      if (member.failure_symptom.empty())
+        member.failure_symptom = fmt::format("cannot read {} of its blocks although they were written again", count);
+      member.is_unreliable = true;
     }
     if (!member.is_reachable && !member.is_offline) {
       member.reason = state.get_reason();

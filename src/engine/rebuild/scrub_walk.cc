@@ -96,6 +96,31 @@ Task<bool> Walker::wait_for_repairs(std::function<bool()> is_cancelled) {
   co_return false;
 }
 
+Task<std::optional<uint64_t>> Walker::count_lost_repairs() {
+  uint64_t wrong_count = 0;
+  bool is_complete = true;
+  const RowRange all_rows{0, context_.layout.get_row_count()};
+  if (repaired_rows_.is_empty()) co_return wrong_count;
+  WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [&](const WindowPipeline::Window& window) {
+    handle_findings(window.result);
+    wrong_count += window.result.wrong_rows.size();
+    return is_complete &= !window.result.has_unreachable_member;
+  });
+  for (RowRange range = all_rows; is_complete;) {
+    std::vector<uint64_t> rows = repaired_rows_.list_rows(range, pacer_.get_window_row_count());
+    if (rows.empty()) break;
+    range.begin = rows.back() + 1;
+    if (!can_scrub() || !co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) is_complete = false;
+    if (!is_complete) break;
+    auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
+    pipeline.add_window(std::move(fence), std::move(rows), false);
+  }
+  co_await pipeline.finish_windows();
+  if (!is_complete) co_return std::nullopt;
+  repaired_rows_.erase_range(all_rows);
+  co_return wrong_count;
+}
+
 Task<bool> Walker::advance_scrub() {
   const auto is_cancelled = [this, count = cancelled_scrub_count_] { return cancelled_scrub_count_ != count; };
   if (!co_await wait_for_earlier_batches()) co_return false;
@@ -109,6 +134,7 @@ Task<bool> Walker::advance_scrub() {
     if (is_cancelled()) return false;
     scrub.repaired_block_count += window.result.repaired_block_count;
     scrub.corrupt_row_count += window.result.corrupt_row_count;
+    for (const uint64_t row : window.result.wrong_rows) repaired_rows_.insert_range({row, row + 1});
     // A member that was missing has not been verified.
     if (window.result.has_unreachable_member || !membership_.get_lost_members().is_empty() ||
         context_.scope.is_stopped()) {
@@ -148,6 +174,9 @@ Task<bool> Walker::advance_scrub() {
   uint64_t unrepaired_count = count_pending_repairs();
   for (const uint32_t member : context_.layout.get_all_members())
     unrepaired_count += validity_.get_defects(member).defective_rows.get_count();
+  const std::optional<uint64_t> lost_repair_count = co_await count_lost_repairs();
+  if (!lost_repair_count || is_cancelled()) co_return is_cancelled();
+  unrepaired_count += *lost_repair_count;
   scrub.repaired_block_count -= std::min(scrub.repaired_block_count, unrepaired_count);
   scrub.corrupt_row_count = std::max(scrub.corrupt_row_count, unrepaired_count);
   // The scrub has not verified the bad blocks, for which alone the distrust matters.

@@ -118,6 +118,8 @@ class Walker {
   // Reads one repaired block of each suspected member again, which reveals a disk that loses its repairs too. Returns
   // whether every member was read.
   Task<bool> verify_suspected_rows();
+  // Reads `repaired_rows_` again. Returns the number of their blocks that are wrong, or nothing if it was interrupted.
+  Task<std::optional<uint64_t>> count_lost_repairs();
   // Zeroes the free extents from `first_row` on again, and returns their end. A scrub does not read them, but damage in
   // one would stay there after its allocation.
   Task<std::optional<uint64_t>> zero_free_rows(uint64_t first_row, ZeroRangeSizer& sizer);
@@ -150,6 +152,7 @@ class Walker {
   std::atomic<uint64_t> unreadable_block_count_ = 0;
   uint64_t parity_mismatch_count_ = 0;
   uint64_t cancelled_scrub_count_ = 0;
+  RowSet repaired_rows_{context_.layout.get_row_count()};  // In which this term's part of the scrub found wrong blocks.
 };
 
 }  // namespace ecvol

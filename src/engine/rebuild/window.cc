@@ -135,8 +135,10 @@ void Window::accept_row(Row& row) {
 void Window::report_corruption(const Row& row, BitMask positions) {
   for (const uint32_t position : positions) {
     if (array_.report_corruption(get_blocks(row), position, std::nullopt, row.evidence.published.contains(position),
-                                 row.evidence.blocks[position]))
+                                 row.evidence.blocks[position])) {
       ++result_.repaired_block_count;
+      result_.wrong_rows.push_back(row.row);
+    }
   }
 }
 

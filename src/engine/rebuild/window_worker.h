@@ -59,6 +59,7 @@ struct WindowResult {
   std::vector<uint64_t> waiting_rows;          // Not decodable until a member or an unreadable block returns.
   std::vector<uint64_t> restored_rows;         // Lost or suspect blocks of theirs are known again.
   std::vector<uint64_t> parity_mismatch_rows;  // All of their parities contradicted verified data.
+  std::vector<uint64_t> wrong_rows;            // One entry for each wrong block that was marked for its repair.
   uint64_t decoded_row_count = 0;
   uint64_t repaired_block_count = 0;  // On members other than the targets; marked for their own repair.
   uint64_t corrupt_row_count = 0;
