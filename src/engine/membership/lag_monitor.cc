@@ -18,7 +18,10 @@ BitMask LagMonitor::find_slow_slots(bool is_journal_half_full) {
   add_sample(now);
   BitMask slots;
   for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
-    if (is_slow(slot, now) || (is_journal_half_full && is_stalled(slot, now))) slots.insert(slot);
+    // The catch-up of a member that is out of sync may have held the destage already, and the others are then idle.
+    const bool is_urgent = is_journal_half_full && sessions_.out_of_sync_members.load().contains(slot);
+    const Duration max_lag = is_urgent ? context_.timeouts.max_responsive_lag : context_.timeouts.eviction_lag;
+    if (is_slow(slot, now, max_lag) || (is_journal_half_full && is_stalled(slot, now))) slots.insert(slot);
   }
   return slots;
 }
@@ -96,9 +99,9 @@ bool LagMonitor::is_stalled_since(uint32_t slot, const Sample& sample, TimePoint
   return faster_count >= context_.layout.data_count;
 }
 
-bool LagMonitor::is_slow(uint32_t slot, TimePoint now) const {
+bool LagMonitor::is_slow(uint32_t slot, TimePoint now, Duration max_lag) const {
   const Duration lag = get_lag(slot, now);
-  if (lag <= context_.timeouts.eviction_lag) return false;
+  if (lag <= max_lag) return false;
   // The oldest write has waited behind earlier ones, which the other disks executed before it was queued.
   const Sample& start = find_sample(now - 2 * lag);
   const Duration wait = get_disk_wait(slot, start);

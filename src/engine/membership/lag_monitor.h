@@ -40,7 +40,7 @@ class LagMonitor {
   // The newest sample that is not after `time`, or else the oldest.
   const Sample& find_sample(TimePoint time) const;
   Duration get_disk_wait(uint32_t slot, const Sample& start) const;
-  bool is_slow(uint32_t slot, TimePoint now) const;
+  bool is_slow(uint32_t slot, TimePoint now, Duration max_lag) const;
   // Whether `member` has waited far less for its disk than the `wait` of `slot`, in total and for each byte.
   bool is_faster_since(uint32_t member, uint32_t slot, Duration wait, const Sample& start) const;
   // Whether the disk has recently needed far more time for each byte than k others.
