@@ -38,6 +38,8 @@ One of the two holds as long as the query's round trip and the clocks' drift, 2%
 The stored flag means *repeatable*, not *overwritten*. Absent fields take no space, so clearing it succeeds in a full volume table, and an attachment that an older controller made is not trusted.
 At first only the attachments of a shared volume got it. An independent test by a model then saw `EIO` in a failover after `volume set --shared`, so each attachment of an agent now has it, for 3 bytes.
 
+A stopping controller reads no confirmations. At first a waiting write then contested the other host's, and an independent test by a model saw `EIO` under a cluster file system's load after SIGTERM. Such a write is now left to the successor.
+
 ## Costs
 
 - A write that lacks its data fails with `EIO` in three cases. Its host missed a confirmation, another client wrote over an unconfirmed write, and the controller changed before the host returned; that includes missing a whole term.

@@ -69,7 +69,9 @@ Task<Status> OverwriteGuard::start_write(TrackedWrite& write, const std::atomic<
     const auto decision = use_tracker([&] { return tracker_.try_start_write(write, get_time()); });
     if (decision.action == Action::kStart) break;
     if (!std::exchange(has_waited, true)) changed_.notify_all();
-    if (decision.action == Action::kStoreFlags) {
+    if (is_stopping_) {
+      status = absl::AbortedError("the controller is stopping");
+    } else if (decision.action == Action::kStoreFlags) {
       status = co_await store_flags("");
     } else {
       co_await changed_.wait(ticket, decision.retry_time);
@@ -78,6 +80,11 @@ Task<Status> OverwriteGuard::start_write(TrackedWrite& write, const std::atomic<
   if (!status.ok()) use_tracker([&] { tracker_.cancel_write(write); });
   if (has_waited) changed_.notify_all();
   co_return status;
+}
+
+void OverwriteGuard::stop_waiting() {
+  is_stopping_ = true;
+  changed_.notify_all();
 }
 
 void OverwriteGuard::finish_write(const TrackedWrite& write, bool has_succeeded) {

@@ -40,6 +40,9 @@ class OverwriteGuard {
   void finish_write(const TrackedWrite& write, bool has_succeeded);
   // Call it after setting an `is_closed`.
   void wake_writes() { changed_.notify_all(); }
+  // The server reads no more confirmations. A write that would wait for one fails with kAborted from now on, because
+  // contesting a write would make the successor fail the unanswered writes of its attachment.
+  void stop_waiting();
 
   // Returns when the attachment has no unconfirmed write that has ended, or the connection has closed.
   Task<> confirm_writes(ConfirmationChannel& channel);
@@ -57,6 +60,7 @@ class OverwriteGuard {
   std::atomic<bool> is_tracking_ = false;
   std::atomic<bool> has_waiting_write_ = false;
   std::atomic<bool> is_storing_ = false;
+  std::atomic<bool> is_stopping_ = false;
   Notifier changed_;
   std::mutex mutex_;
   OverwriteTracker tracker_;

@@ -433,6 +433,8 @@ int Daemon::serve_until_signal() {
 }
 
 Task<Status> Daemon::drain_and_stop() {
+  for (const std::shared_ptr<ExportedVolume>& volume : export_provider_->list_volumes())
+    volume->get_access().get_overwrite_guard().stop_waiting();
   co_await nbd_server_->drain();
   Status status = co_await controller_->stop(StopMode::kDrain);
   co_await background_tasks_.join();
