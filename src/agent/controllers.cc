@@ -184,9 +184,16 @@ Task<Result<Controllers::Answer<T>>> Controllers::ask_addresses(SearchOptions se
                                                            configuration_.tls_credentials);
   const auto check_end = [&](const std::vector<Candidate>& candidates) {
     const auto is_of_other_set = [&](const Candidate& candidate) { return candidate.is_of_other_set(uuid); };
-    if (!search.may_be_unknown || !std::ranges::all_of(candidates, is_of_other_set))
-      return check_search_end(search, candidates);
-    return make_error(ErrorCode::kFailedPrecondition, "no listed controller serves the set {:.64}", uuid);
+    if (search.may_be_unknown && std::ranges::all_of(candidates, is_of_other_set))
+      return make_error(ErrorCode::kFailedPrecondition, "no listed controller serves the set {:.64}", uuid);
+    Status status = check_search_end(search, candidates);
+    // The silent addresses may still serve the remembered set, so only the operator can tell that it is gone.
+    if (status.ok() || std::ranges::none_of(candidates, is_of_other_set) ||
+        SetMemory(source_.socket_path, addresses).read_uuid() != uuid) {
+      return status;
+    }
+    return make_error(status.code(), "{}; if the set was adopted or formatted again, remove the files in {}",
+                      get_message(status), get_set_directory(source_.socket_path));
   };
   Result<T> result = co_await state->run_attempts(std::move(attempt), check_end);
   const Candidate* const winner = state->get_winner();

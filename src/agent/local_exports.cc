@@ -18,8 +18,7 @@ class LocalExport final : public NbdExport {
     use_ = {.is_guest = table_.is_guest(), .is_read_only = get_properties().is_read_only};
   }
   ~LocalExport() override {
-    if (record_ != nullptr)
-      record_->remove_connection(resolutions_, use_.is_lost() || (is_reconnection_ && !use_.could_be_reconnection()));
+    if (record_ != nullptr) record_->remove_connection(resolutions_, classify_end());
     if (attachment_ != nullptr) table_.release_attachment(*attachment_);
     table_.remove_export();
   }
@@ -30,6 +29,7 @@ class LocalExport final : public NbdExport {
     record_ = &record;
     resolutions_ = name.resolutions;
     is_reconnection_ = name.is_reconnection;
+    is_same_volume_ = name.is_same_volume;
     return {};
   }
 
@@ -80,6 +80,12 @@ class LocalExport final : public NbdExport {
   }
 
  private:
+  ConnectionEnd classify_end() const {
+    if (use_.is_lost()) return ConnectionEnd::kLost;
+    if (!is_reconnection_ || use_.could_be_reconnection()) return ConnectionEnd::kClosed;
+    return use_.has_sent_request && !is_same_volume_ ? ConnectionEnd::kAmbiguous : ConnectionEnd::kLost;
+  }
+
   void record_write() {
     use_.has_written = true;
     table_.end_migration();
@@ -123,6 +129,7 @@ class LocalExport final : public NbdExport {
   LocalClient client_;
   ProcessRecord* record_ = nullptr;
   ProcessRecord::Resolutions resolutions_;
+  bool is_same_volume_ = false;
   bool is_reconnection_ = false;  // The record has taken it for one.
   ConnectionUse use_;
   const bool follows_loss_ = attachment_ != nullptr && attachment_->use.has_lost_connection();

@@ -22,8 +22,8 @@ Task<Result<ResolvedName>> NameResolver::resolve_name(std::string export_name, T
   ECVOL_CO_RETURN_IF_ERROR(parsed_name.status());
   ResolvedName resolved{.name = *parsed_name};
   ExportName& name = resolved.name;
-  const bool is_same_volume = name.attachment_id == kSameVolumeLabel;
-  if (is_same_volume) name.attachment_id.clear();
+  resolved.is_same_volume = name.attachment_id == kSameVolumeLabel;
+  if (resolved.is_same_volume) name.attachment_id.clear();
   if (!name.attachment_id.empty() && name.attachment_id != nbd::kReadOnlyAttachmentId) {
     co_return make_error(ErrorCode::kInvalidArgument, "the agent takes no label; open '{0}', or '{0}+{1}' to read",
                          format_export_name({.name = name.name, .identity = name.identity}),
@@ -31,14 +31,14 @@ Task<Result<ResolvedName>> NameResolver::resolve_name(std::string export_name, T
   }
   // No name contains a colon, and an identity does.
   if (name.identity.empty() && name.name.find(':') != std::string::npos) name.identity = name.name;
-  if (name.identity.empty()) ECVOL_CO_RETURN_IF_ERROR(co_await resolve_volume(resolved, is_same_volume, deadline));
+  if (name.identity.empty()) ECVOL_CO_RETURN_IF_ERROR(co_await resolve_volume(resolved, deadline));
   if (get_set_uuid(format_export_name(name)).empty())
     co_return make_error(ErrorCode::kInvalidArgument, "volume identity '{:.64}' is not SET_UUID:NUMBER", name.identity);
   if (!name.snapshot_name.empty() && !name.snapshot_nonce) ECVOL_CO_RETURN_IF_ERROR(resolve_snapshot(resolved));
   co_return resolved;
 }
 
-Task<Status> NameResolver::resolve_volume(ResolvedName& resolved, bool is_same_volume, TimePoint deadline) {
+Task<Status> NameResolver::resolve_volume(ResolvedName& resolved, TimePoint deadline) {
   ExportName& name = resolved.name;
   const NameBinding* const binding = record_.find_binding(name.name);
   const bool is_bound = binding != nullptr;
@@ -46,10 +46,10 @@ Task<Status> NameResolver::resolve_volume(ResolvedName& resolved, bool is_same_v
     name.identity = binding->value;
     resolved.is_reconnection = binding->expects_reconnection();
     resolved.name_use = nbd::NameUse::kInherited;
-  } else if (is_same_volume) {
+  } else if (resolved.is_same_volume) {
     co_return make_error(ErrorCode::kNotFound, "this process has opened no volume as '{:.200}'", name.name);
   }
-  if (!resolved.is_reconnection && !is_same_volume) {
+  if (!resolved.is_reconnection && !resolved.is_same_volume) {
     const nbd::AttachmentRequest request{.operation = nbd::AttachmentOperation::kFind,
                                          .volume = format_export_name({.name = name.name, .identity = name.identity}),
                                          .process = attachments_.get_process(),

@@ -55,6 +55,23 @@ def test_standby_with_other_settings_refuses_nothing(cluster, start_agent, start
         check_requests_during_a_pause(cluster, agent, start_client, start_client(agent.get_uri("db")))
 
 
+def test_refusal_tells_how_to_accept_a_new_set_beside_a_dead_address(cluster, start_cluster, start_agent, start_client):
+    new_cluster = start_cluster(data=2, parity=1)
+    write_pattern(new_cluster.create_volume("db", "8MiB"), 2)
+    with Relay(cluster.uri) as relay:
+        agent = start_agent(None, "--controller", relay.address, "--controller", get_address(cluster.uri))
+        start_client(agent.get_uri("db+ro"))
+        set_directory = agent.socket.with_name(f"{agent.socket.name}.sets")
+        [link_path] = wait_until(lambda: list(set_directory.iterdir()), "the stored UUID")
+        point_relay(relay, new_cluster.uri)
+        cluster.run_verb("kill", "controller0")
+        with pytest.raises(NbdError):
+            start_client(agent.get_uri("db"))
+        assert f"remove the files in {set_directory}" in agent.log_path.read_text()
+        link_path.unlink()
+        assert start_client(agent.get_uri("db")).read_values() == [2]
+
+
 @pytest.mark.parametrize("other_name", ["db", "other"])
 def test_other_set_at_a_standbys_address_answers_for_no_volume(cluster, start_cluster, start_agent, start_client,
                                                                other_name):

@@ -67,6 +67,21 @@ def test_connections_that_workers_have_lost_return_to_their_volume(cluster, uri,
             assert client.connect(agent.get_uri(export_name)).read_values() == [1]
 
 
+@pytest.mark.parametrize("has_reconnected", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the agent cannot see that a disk without a connection is removed"))])
+def test_disk_that_is_added_again_never_gets_the_renamed_volume(cluster, uri, agent, start_client, has_reconnected):
+    guest = start_client(agent.get_uri("db"), *GUEST)
+    kill_worker(agent, guest)
+    guest.cut_connection()
+    if has_reconnected:
+        for _ in range(2):
+            assert guest.connect(agent.get_uri("db")).read_values() == [1]
+            guest.disconnect()
+    replace_volume(cluster)
+    with pytest.raises(NbdError, match="policy"):
+        guest.connect(agent.get_uri("db"))
+
+
 def test_further_connection_after_a_rename_must_say_which_volume_it_means(cluster, uri, agent, start_client):
     guest = start_client(agent.get_uri("db"), *GUEST)
     replace_volume(cluster)
