@@ -2,8 +2,8 @@
 
 This directory has one file for each bug that was found: who found it, how it showed, its cause, the fix or the attempts, and its tests.
 
-The table lists the bugs that are open, in the order of the [known issues](../../docs/known-issues.md). Each has a strict expected failure, which fails once the bug is fixed.
-`Suite.Name` is in `tests/simulator` and uses `expect_known_bug`. `test_*` is in `tests/e2e` and has an `xfail` mark. A test shows one sequence, and not every condition of its entry.
+The table lists the bugs that are open, in the order of the [known issues](../../docs/known-issues.md). Most have a strict expected failure, which fails once the bug is fixed.
+`Suite.Name` is in `tests/simulator` or `tests/unit` and uses `expect_known_bug`. `test_*` is in `tests/e2e` and has an `xfail` mark. A test shows one sequence, and not every condition of its entry.
 
 | Known issue and its file | Expected failures |
 |---|---|
@@ -18,5 +18,17 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A standby interrupts the controller several times](slow-disks-starve-the-lease.md) | `SlowWriteStandbyTest.NeverPreemptsTheController` |
 | [Slow senders can delay another volume's requests of over 2 MiB](one-tenant-stalls-another.md) | `test_almost_complete_payloads_do_not_hold_up_another_volume` |
 | [A guest with a qcow2 image gets I/O errors until it is started again](outage-at-a-migration-closes-a-qcow2-image.md) | `test_qcow2_image_is_usable_after_a_failed_migration[True]` |
+| [A controller that has lost two links can stop its set](partial-partition-stops-a-set.md) | `PartialPartitionTest.StandbyTakesOverDespiteAnUncommittedAbsence`, `PartialPartitionTest.SetSurvivesTheDeathOfAServerThatHasLostTwoLinks` |
+| [`fleet server maintenance` can approve too much](maintenance-misjudges-the-standbys.md) | `FleetPolicyTest.ControllerOnAServerInMaintenanceDoesNotCountAsRemaining`, `PartialPartitionTest.HandOverSelectsTheStandbyThatReachesEveryMember` |
+| [A second key in a fleet's `disk_psk_file` keeps its controllers from starting](key-rotation-stops-a-fleets-controllers.md) | `test_controller_starts_while_the_disk_servers_have_two_keys` |
+| [A pod's blank drive can miss the member that needs it](blank-drives-miss-their-members.md) | `test_drive_borrowed_for_a_dead_drive_is_not_given_to_a_rebooting_server`, `SetPlanTest.EverySetCanUseTheReserveWithOneParity` |
+| [Hundreds of agents that start together can depose the controller](agents-that-start-together-depose-the-controller.md) | None |
+| [Trims of hundreds of guests at once can take over 30 s each](simultaneous-trims-exceed-a-guests-timeout.md) | None |
+| [The end of a copy stops the set while its local source holds a hung read](hung-read-stops-the-switch-of-a-copy.md) | `DegradedSetTest.HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy` |
+| [A hung local drive stops a controller that opens it while one of its queue limits is being written](queue-limit-of-a-hung-drive-blocks-the-control-thread.md) | None |
+| [In a wide set such as 28+4, the scrub of a corrupt disk delays requests by up to 30 s](scrub-of-a-wide-set-stalls-tenants.md) | None |
+| [A slow disk's catch-up slows another member's rebuild to its own rate](slow-catch-up-delays-a-rebuild.md) | `DegradedSetTest.SlowCatchUpDoesNotDelayARebuild` |
+| [`bad-block list` and `health` omit an absent member's block that fails](corrupt-parity-hides-a-failing-block.md) | `DegradedSetTest.BlockOfAnAbsentMemberIsReportedIfItsParitiesAreCorrupt` |
+| [Writes to intact blocks fail while hundreds of written rows have damage beyond p](held-rows-fail-writes-to-intact-blocks.md) | `DegradedSetTest.WritesToIntactBlocksOfManyDamagedRowsSucceed` |
 | [The first start after an upgrade from 1.0.0 waits](upgrade-waits-for-replaced-listed-disks.md) | `SetBindingTest.FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced` |
 | [An upgrade needs `recover --accept-data-loss`](upgrade-during-a-catch-up-needs-consent.md) | `UnlistedDiskJournalTest.TakeoverNeedsNoConsent` |
