@@ -218,11 +218,11 @@ Task<Result<RepetitionVerdict>> ForwardedVolume::judge_write(const Request& writ
   Request check(*this, write.client_);
   check.is_check_ = true;
   check.descriptors = &descriptors;
-  const auto run_check = [&check](NbdCommand command, uint64_t length, bool lists_overwrites = false) -> Task<Status> {
+  const auto prepare_check = [&check](NbdCommand command, uint64_t length, bool lists_overwrites = false) -> Request& {
     check.command = command;
     check.length = length;
     check.lists_overwrites = lists_overwrites;
-    co_return co_await check;
+    return check;
   };
   const auto judge_error = [](const Status& error) -> Result<RepetitionVerdict> {
     // The volume has no other writer.
@@ -230,7 +230,8 @@ Task<Result<RepetitionVerdict>> ForwardedVolume::judge_write(const Request& writ
     return error;
   };
   check.offset = write.offset;
-  if (const Status status = co_await run_check(NbdCommand::kBlockStatus, 1, /*lists_overwrites=*/true); !status.ok())
+  if (const Status status = co_await prepare_check(NbdCommand::kBlockStatus, 1, /*lists_overwrites=*/true);
+      !status.ok())
     co_return judge_error(status);
 
   const bool has_payload = write.command == NbdCommand::kWrite;
@@ -239,7 +240,7 @@ Task<Result<RepetitionVerdict>> ForwardedVolume::judge_write(const Request& writ
   auto verdict = RepetitionVerdict::kSucceed;
   while (check.offset < end) {
     if (!has_payload) {
-      ECVOL_CO_RETURN_IF_ERROR(co_await run_check(NbdCommand::kBlockStatus, end - check.offset));
+      ECVOL_CO_RETURN_IF_ERROR(co_await prepare_check(NbdCommand::kBlockStatus, end - check.offset));
       if ((descriptors.front().state & nbd::kStateZero) != 0) {
         check.offset += descriptors.front().length;
         continue;
@@ -248,9 +249,10 @@ Task<Result<RepetitionVerdict>> ForwardedVolume::judge_write(const Request& writ
     std::vector<uint8_t> stored_data(std::min(end - check.offset, kMaxComparedBytes));
     const iovec buffer = nbd::make_iovec(MutableBytes(stored_data));
     check.buffers = {&buffer, 1};
-    ECVOL_CO_RETURN_IF_ERROR(co_await run_check(NbdCommand::kRead, stored_data.size()));
+    ECVOL_CO_RETURN_IF_ERROR(co_await prepare_check(NbdCommand::kRead, stored_data.size()));
     check.buffers = {};
-    const Status status = co_await run_check(NbdCommand::kBlockStatus, stored_data.size(), /*lists_overwrites=*/true);
+    const Status status =
+        co_await prepare_check(NbdCommand::kBlockStatus, stored_data.size(), /*lists_overwrites=*/true);
     if (!status.ok()) co_return judge_error(status);
     const RepetitionTimes times{write.send_time_, check.send_time_, get_boot_time()};
     Bytes remaining_data = stored_data;

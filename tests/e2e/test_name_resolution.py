@@ -68,7 +68,7 @@ def test_connections_that_workers_have_lost_return_to_their_volume(cluster, uri,
 
 
 @pytest.mark.parametrize("has_reconnected", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the agent cannot see that a disk without a connection is removed"))])
+    strict=True, raises=pytest.fail.Exception, reason="the agent cannot see the removal of an unconnected disk"))])
 def test_disk_that_is_added_again_never_gets_the_renamed_volume(cluster, uri, agent, start_client, has_reconnected):
     guest = start_client(agent.get_uri("db"), *GUEST)
     kill_worker(agent, guest)

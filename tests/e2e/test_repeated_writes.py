@@ -4,6 +4,7 @@ import socket
 import socketserver
 import threading
 from contextlib import suppress
+from typing import Any
 
 import pytest
 
@@ -21,6 +22,8 @@ REPLY_MAGICS = bytes.fromhex("67446698"), bytes.fromhex("668e33ef")
 
 class LossySession(socketserver.BaseRequestHandler):
     """Once `drops_replies` is set, it also hides the end of the controller's connection."""
+
+    server: Any
 
     def handle(self):
         self.drops_requests = self.drops_replies = False
@@ -72,7 +75,7 @@ def start_lossy_client(cluster, start_agent, start_client):
         relay.RequestHandlerClass = LossySession
         client = start_client(start_agent(None, "--controller", relay.address).get_uri("db"))
         client.read_values(8 * MIB)
-        session = relay.last_session
+        session: Any = relay.last_session
         session.drops_requests, session.drops_replies = drops_requests, True
         return client, session
 

@@ -312,7 +312,8 @@ def test_shared_volume_moves_only_without_other_clients(clusters, host, start_cl
 
 
 def test_image_with_an_internal_snapshot_does_not_move(host):
-    host.run_commands('virsh destroy vm1 --graceful && qemu-img snapshot -c monday "$(get_uri data)" && virsh start vm1')
+    host.run_commands('virsh destroy vm1 --graceful && qemu-img snapshot -c monday "$(get_uri data)"')
+    host.run_commands("virsh start vm1")
     assert "internal snapshots" in host.try_commands("move_disk data vdb").stdout
     assert "monday" in host.run_commands('qemu-img snapshot -l "$(get_uri data | sed s/?/+ro?/)"')
 
