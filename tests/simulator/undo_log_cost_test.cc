@@ -204,6 +204,7 @@ TEST_P(CloneTrimCancellationTest, QueuedTrimsEndWithoutEffect) {
   set.set_delay_function(
       [&](const OperationInfo& info) { return set.is_data_record_write(info) ? kRecordDelay : Duration(); });
   std::vector<Task<Status>> tasks;
+  tasks.reserve(kTrimCount + 1);
   for (uint64_t index = 0; index < kTrimCount; ++index)
     tasks.push_back(handle->write_zeroes(index * kStride * kBlockSize, GetParam() * kBlockSize));
   tasks.push_back(call_later(6 * kRecordDelay, [&] { handle->cancel_trims(); }));
