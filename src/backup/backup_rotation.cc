@@ -20,6 +20,10 @@ constexpr Duration kCloseTimeout = 3s;
 // Freeing has stalled if it makes no progress for this long.
 constexpr Duration kFreeingTimeout = 60s;
 constexpr Duration kPollInterval = 50ms;
+// A sender has no connection for a moment between its steps.
+constexpr Duration kSenderIdleTimeout = 1s;
+// Another sender loses its claim if it stores no progress for this long.
+constexpr Duration kSenderProgressTimeout = 60s;
 // Applies after the command's own timeout too.
 constexpr Duration kRecordTimeout = 3s;
 // Each takes space in the volume table, and one raises the alert.
@@ -70,6 +74,7 @@ struct VolumeRun {
   PlannedVolume volume;  // As it was when the run began.
   BackupProgress progress{};
   Status snapshot_status{};  // Why it has no new snapshot.
+  bool has_repeated_send = false;
   bool is_finished = false;
 };
 
@@ -97,6 +102,22 @@ Status wait_for_freeing(const AdminClient& admin) {
     least_size = std::min(least_size, status->freeing_bytes);
   }
   return {};
+}
+
+// A job with another label may be sending to the same volume, and a new claim would end that send.
+Status wait_for_other_sender(const AdminClient& admin, const std::string& identity) {
+  TimePoint connection_time = Clock::now();
+  TimePoint progress_time = connection_time;
+  for (Json progress;; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<Json> volume = admin.send_request("volume/show", {{"name", identity}});
+    if (!volume.ok() || volume->at("send_stage") == "none") return volume.status();
+    const TimePoint now = Clock::now();
+    if (std::ranges::any_of(volume->at("connections"),
+                            [](const Json& entry) { return entry.at("role") != "read-only"; }))
+      connection_time = now;
+    if (std::exchange(progress, volume->at("send_progress")) != volume->at("send_progress")) progress_time = now;
+    if (now >= connection_time + kSenderIdleTimeout || now >= progress_time + kSenderProgressTimeout) return {};
+  }
 }
 
 class BackupRotation {
@@ -143,6 +164,7 @@ class BackupRotation {
     ECVOL_RETURN_IF_ERROR(name.status());
     for (VolumeRun* run : runs) {
       run->progress = {.new_name = *name, .open_backup_ids = run->progress.open_backup_ids};
+      run->has_repeated_send = false;
       run->is_finished = run_steps(*run);
     }
     return {};
@@ -313,6 +335,7 @@ class BackupRotation {
   Status send_backup(VolumeRun& run, const BackupStep& step, const PlannedVolume& target) const {
     BackupProgress& progress = run.progress;
     if (progress.is_target_full) ECVOL_RETURN_IF_ERROR(wait_for_freeing(get_target_admin()));
+    if (!target.identity.empty()) ECVOL_RETURN_IF_ERROR(wait_for_other_sender(get_target_admin(), target.identity));
     SendOptions send = options_.send;
     send.source_volume = run.volume.identity;
     send.snapshot_name = step.snapshot.name;
@@ -339,6 +362,10 @@ class BackupRotation {
       return {};
     }
     if (absl::IsResourceExhausted(report.status()) && !std::exchange(progress.is_target_full, true)) return {};
+    // Another job may have claimed or created the target at the same moment.
+    const bool is_refused = !is_interruption(report.status()) && !absl::IsResourceExhausted(report.status()) &&
+                            !absl::IsDataLoss(report.status());
+    if (is_refused && !std::exchange(run.has_repeated_send, true)) return {};
     // A new snapshot stays for the next run, unless it has bad blocks, which no repair of the volume would remove.
     const bool is_new = !progress.new_name.empty();
     // Only the snapshot of an unclaimed send tells that send's blocks from those of another writer.

@@ -4,10 +4,12 @@
 namespace ecvol {
 namespace {
 
-// The snapshot that a restore has left, if it is the only one with content. The backup's set has the same.
+// The snapshot that a restore has left, if it is the only one that reserves space. The backup's set has the same.
 std::optional<std::string> find_restored_snapshot(const VolumeInfo& volume) {
   std::vector<SnapshotInfo> snapshots = volume.snapshots;
-  std::erase_if(snapshots, [](const SnapshotInfo& snapshot) { return snapshot.is_bookmark || snapshot.is_expired; });
+  std::erase_if(snapshots, [](const SnapshotInfo& snapshot) {
+    return snapshot.is_bookmark || snapshot.is_expired || is_job_snapshot(snapshot);
+  });
   const auto received = volume.attributes.find(kReceivedAttribute);
   const bool is_restored = received != volume.attributes.end() && received->second == kReceivedRestoreValue;
   if (!is_restored || snapshots.size() != 1 || snapshots.front().origin == 0) return std::nullopt;

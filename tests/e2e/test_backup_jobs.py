@@ -127,6 +127,31 @@ def test_first_of_two_concurrent_sources_keeps_the_target(cluster, vault, start_
     check_export(f"{vault.uri}/{run_backup(other, vault, 'db')[0]['name']}", content)
 
 
+def test_job_repeats_a_send_whose_claim_another_label_has_taken(cluster, vault):
+    _, content = create_filled_volume(cluster, "db", MIB)
+    reports: list[dict[str, str]] = []
+
+    def run_other_job(operation):
+        if operation == "snapshot/begin-send" and not reports:
+            reports.extend(run_backup(cluster, vault, "db", "--label", "weekly"))
+        return False
+
+    status, own_reports = run_observed_backup(cluster, vault, run_other_job, "db")
+    assert status == 0
+    for report in reports + own_reports:
+        check_export(f"{vault.uri}/{report['name']}", content)
+
+
+def test_unsent_snapshot_leaves_a_restored_volume_writable(cluster, vault):
+    _, content = create_filled_volume(cluster, "db", 16 * MIB)
+    [report] = run_backup(cluster, vault, "db")
+    cluster.create_volume("filler", cluster.get_status()["free_bytes"] - 24 * MIB)
+    vault.run_admin("snapshot", "send", report["name"], "--to", cluster.socket, "--volume", "restored")
+    assert run_killed_backup(cluster, vault, 1, "restored")[0] < 0
+    write_random(f"{cluster.uri}/restored", 0, BLOCK_SIZE, content)
+    check_export(f"{cluster.uri}/restored", content)
+
+
 def test_second_site_gets_the_last_complete_backup_of_a_half_received_volume(cluster, vault, start_cluster):
     site = start_cluster()
     uri, content = create_filled_volume(cluster, "db", MIB)
