@@ -31,9 +31,14 @@ After a takeover, writes start before the log's keys are loaded, and save some b
 | A stored allowance for each takeover | Two commits of the catalog in each takeover |
 | Count the waste again in each term | Chosen. A background *survey* reads the newest log in order, restores its bitmap and reports the waste. Until then the set holds back as many extents as that log has. If it lacks those, the first writes wait for the survey instead. |
 
-Unreadable keys count as waste. If the set cannot reserve that, health warns, and the volume's first writes are blocked until the keys return or are discarded. After a discard, a write fails before the snapshot expires.
-The first version skipped them for the term, so an independent test made 2 s of media errors fail writes for good. It also spent an explicit reserve on duplicates. Crediting those would need a stored count for each sealed log,
-so a volume within its reserve, or within that of a send, always waits for the survey.
+An independent test broke two versions of the details:
+
+| Case | First version | Second version | Now |
+|---|---|---|---|
+| Unreadable keys in a full set | Skipped for the term. 2 s of media errors made writes fail for good. | First writes waited for them. One bad block stopped the volume. | Writes go on, health warns, and the survey repeats until the keys return. Only a block that is rewritten meanwhile wastes space, which a later write may lack. |
+| An explicit reserve | Duplicates spent it. | Writes always waited: 3.5 s for 38 volumes with 10 GiB of changes each. | The waste is added to the reserve, and stored with the entry when its log is sealed. |
+
+The wait in a full set remains, and took 2.9 to 4.6 s for those 38 volumes of one lane. A stored allowance would remove it.
 
 ## Backups
 
@@ -49,5 +54,5 @@ otherwise an upgrade would reserve all free space of a backup set. A wrong guess
 
 ## Costs
 
-A snapshot of a full volume needs the volume's size in free space. In a set with less free space than the newest logs of its protected volumes take, first writes after a takeover wait for those logs' keys. So do those of a volume within an explicit reserve.
+A snapshot of a full volume needs the volume's size in free space. In a set with less free space than the newest logs of its protected volumes take, first writes after a takeover wait for those logs' keys.
 A compaction takes one more commit of the catalog.

@@ -66,7 +66,7 @@ No wrong answer, and two ways to exceed the bound on a request's time.
 - After an unreadable block, the save renewed the write's deadline. A cut then made it wait for the same block again.
 - A read waited for another reader's scan of the keys, which waited for a damaged row until a later deadline. Scans may now overlap, because they insert the same keys in the same order.
 
-[A third one](bugs/write-waits-for-several-expiries.md) is open.
+[A third one](bugs/write-waits-for-several-expiries.md) was fixed later.
 
 Two mutations survived their first tests. The proof of a trim's keys was masked by the proof of the release that follows it. A group's hold never mattered, because the simulator delivers all cuts before any later write.
 

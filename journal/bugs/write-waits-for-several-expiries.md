@@ -6,10 +6,11 @@
 
 **Cause.** Its copies needed five extents. An undo log gets one at a time, and each may need an expiry, the destage of the lane and the zeroing of the freed extents. A cut meanwhile repeats the saves.
 
-**No broken promise.** At most p members were lost, so P4's bound does not apply, and P7 forbids an error. No program can bound a write on disks of any slowness without failing it.
-The simulator had demanded more, and [no longer does](../timeouts.md#one-history-for-each-request) while a disk reports media errors slowly in a set with snapshots.
+**First decision.** No promise bounds a write within p losses, so the known issue was dropped and the simulator's bound was suspended during slow media errors in a set with snapshots. That fixed nothing.
 
-**Not built.** An expiry ahead of the need hides the wait only for writes of less than half an extent. Expiring the volume's own snapshots after a timeout would give up snapshots for latency.
-A write could instead request all of its extents at once. At the real size, an extent holds more than the largest write.
+**Fix.** A write requests all extents for a part of its copies at once. The expiries follow each other at once, and their extents are drained and zeroed together. The simulator's bound applies again.
+By default no write waits for an expiry at all, because [its space is reserved](../snapshot-space.md).
 
-**Test.** `SnapshotSpaceTest.WriteThatNeedsSeveralExpiriesOnSlowDisksSucceeds` replaces the expected failure that demanded the bound.
+**Not built.** An expiry ahead of the need hides the wait only for writes of less than half an extent.
+
+**Test.** `SnapshotSpaceTest.WriteThatNeedsSeveralExpiriesEndsInTime`, which was the expected failure.

@@ -58,7 +58,7 @@ def read_superblock(image):
     for offset in (0, SLOT_SIZE, BACKUP_OFFSET, BACKUP_OFFSET + SLOT_SIZE):
         magic, crc, length, version, flags = struct.unpack_from("<8s4I", image, offset)
         if magic == b"ECVOLSET" and crc == compute_crc(image[offset + 12:offset + 24 + length]):
-            assert version in (1, 2, 3, 4, 5) and flags in range(4)
+            assert version in (1, 2, 3, 4, 5) and flags & ~0b11011 == 0
             superblocks.append(parse_superblock(image[offset + 24:offset + 24 + length], version))
             superblocks[-1].feature_flags = flags
             assert superblocks[-1].is_backup_copy in (None, offset >= BACKUP_OFFSET)
@@ -219,7 +219,42 @@ def read_reader_host(reader):
 
 def read_snapshot(reader):
     return reader.read_record("id state", "name random_value unix_seconds block_count group_id", "origin",
-                              "creator", "group_size", "merge_start_extent_count", name=FieldReader.read_bytes)
+                              "creator", "group_size", "merge_start_extent_count", "wasted_extent_count",
+                              name=FieldReader.read_bytes)
+
+
+def apply_difference(base, code):
+    return (base + (code >> 1 ^ -(code & 1))) % 2**64
+
+
+def read_packed_name(reader, base_name):
+    name = bytearray(base_name)
+    indexes = [index for index, byte in enumerate(name) if chr(byte).isdigit()][-18:]
+    number = apply_difference(int(b"0" + bytes(name[index] for index in indexes)), reader.read_int())
+    for index, digit in zip(indexes, b"%0*d" % (len(indexes), number)):
+        name[index] = digit
+    return bytes(name)
+
+
+def unpack_snapshots(content):
+    reader, snapshots, last_id = FieldReader(content), [], 0
+    base = SimpleNamespace(name=b"", unix_seconds=0, block_count=0)
+    while reader.tell() < len(content):
+        last_id += reader.read_int()
+        flags = reader.read_int()
+        snapshots.append(snapshot := SimpleNamespace(id=last_id, state=flags & 7, name=b"", block_count=0))
+        if snapshot.state == 3:
+            reader.read_ints(2)
+            continue
+        snapshot.name = read_packed_name(reader, base.name) if flags & 8 else reader.read_bytes()
+        snapshot.random_value = reader.read_int()
+        snapshot.unix_seconds = apply_difference(base.unix_seconds, reader.read_int())
+        snapshot.origin = reader.read_int() if flags & 16 else 0
+        snapshot.group_id = last_id - reader.read_int() if flags & 32 else 0
+        snapshot.block_count = reader.read_ints(3)[0] if flags & 64 else base.block_count
+        snapshot.wasted_extent_count = reader.read_int() if flags & 128 else 0
+        base = snapshot
+    return snapshots
 
 
 def read_extensions(reader):
@@ -229,8 +264,10 @@ def read_extensions(reader):
         extensions[volume_id] = reader.read_record(
             "attachments", "reader_hosts", "template_id", "snapshot_epoch snapshots", "snapshot_reserve_extent_count",
             "rollback_snapshot_id rollback_extent_count", "has_zero_reserve", "has_data_extent_count data_extent_count",
-            "send_reserve_extent_count", attachments=make_list_reader(read_attachment),
-            reader_hosts=make_list_reader(read_reader_host), snapshots=make_list_reader(read_snapshot))
+            "send_reserve_extent_count", "packed_snapshots", attachments=make_list_reader(read_attachment),
+            reader_hosts=make_list_reader(read_reader_host), snapshots=make_list_reader(read_snapshot),
+            packed_snapshots=FieldReader.read_bytes)
+        extensions[volume_id].snapshots += unpack_snapshots(extensions[volume_id].packed_snapshots)
     return extensions
 
 

@@ -1,10 +1,13 @@
 """The space of snapshots, and their number, through the command line."""
 
+import pytest
+
 from daemon_support import run_json
-from harness import MIB, wait_until
+from format_reader import SetReader
+from harness import BIN_DIRECTORY, MIB, wait_until
 from snapshot_model import check_export, create_filled_volume, list_states, restart_controller, write_random
 from stored_full_snapshot_set import DATA_SIZES, EXTENT_SIZE, SIZES, STORED_SUFFIX
-from stored_set import load_images, start_on_images
+from stored_set import GEOMETRY, MEMBER_COUNT, load_images, read_images, start_on_images
 
 
 def get_health_code(cluster):
@@ -78,3 +81,34 @@ def test_snapshot_of_release_5_gets_its_space_once_that_is_free(start_cluster):
     cluster.create_volume("rest", cluster.get_status()["free_bytes"])
     overwrite_volume(cluster, "large", SIZES["large"])
     check_stored_snapshot(cluster, "large")
+
+
+def test_documented_format_reads_packed_snapshots(start_cluster):
+    cluster = start_cluster(**GEOMETRY | {"disk_size": 64 * MIB})
+    uri, content = create_filled_volume(cluster, "db", 16384)
+    contents = {}
+    for index in range(14):
+        name = f"{'x' * 90}-2027{index * 7:03}" if index != 12 else "other"
+        cluster.run_admin("snapshot", "create", name, "db")
+        contents[f"db/{name}"] = bytes(content)
+        write_random(uri, index % 4 * 4096, 4096, content)
+    cluster.run_admin("snapshot", "delete", contents.popitem()[0])
+    cluster.run_verb("stop", "controller0")
+    reader = SetReader(read_images(cluster)[:MEMBER_COUNT])
+    assert reader.state.feature_flags & 16
+    assert reader.read_volumes() == {**contents, "db": content}
+
+
+@pytest.mark.cpu_bound
+@pytest.mark.skipif(BIN_DIRECTORY.parent.name in ("asan", "tsan"), reason="a sanitizer alone outlasts the lease")
+def test_snapshot_of_4096_volumes_keeps_the_term(start_cluster):
+    cluster = start_cluster("--standby", disk_size="8GiB")
+    cluster.create_volume("empty", 4096)
+    cluster.run_admin("volume", "freeze", "empty")
+    for start in range(0, 4095, 819):
+        cluster.run_admin("volume", "clone", "empty", *(f"vm{index}" for index in range(start, start + 819)))
+    term = cluster.get_status()["term"]
+    for name in ("monday", "tuesday", "wednesday"):
+        cluster.run_admin("snapshot", "create", name, "--all")
+    status = cluster.get_status()
+    assert (status["term"], status["snapshot_count"]) == (term, 3 * 4095)

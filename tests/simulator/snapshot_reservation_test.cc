@@ -221,34 +221,60 @@ TEST_F(SnapshotReservationTest, TakeoversInAFullSetWasteNoReservedSpace) {
 }
 
 TEST_F(SnapshotReservationTest, TakeoversSpendNoExplicitReserve) {
-  set_.require_ok(set_reserve(7 * kExtentSize));
+  VolumeModel& other = set_.create_volume("other", kExtentSize);
+  set_.fill_volume(other);
+  set_.require_ok(set_reserve(8 * kExtentSize));
   set_.create_snapshot(volume_, "s");
   set_.require_ok(set_.write_blocks(volume_, 0, 64));
   overwrite_after_takeover();
+  set_.wait_until([](const SetStatus& status) { return status.snapshot_space_bytes > 8 * kExtentSize; });
+  set_.fill_volume(volume_);
+  set_.create_snapshot(volume_, "later");
+  set_.restart_controller();
+  set_.require_ok(set_.call(set_.get_controller().create_snapshots("nightly", {other.name}, 1, kJobCreator)));
   leave_free_extents(0);
+  ASSERT_GT(set_.get_info(volume_).snapshot_bytes, 8 * kExtentSize);
+  set_.fill_volume(other);
+  EXPECT_FALSE(set_.get_info(volume_).snapshots.at(0).is_expired);
+  set_.verify_set();
+}
+
+// The parameters are the log's extent whose keys are unreadable at the takeover, of which the last has a single key,
+// and whether the volume has an explicit reserve.
+class UnreadableKeysInAFullSetTest : public SnapshotReservationTest,
+                                     public testing::WithParamInterface<std::tuple<size_t, bool>> {
+ protected:
+  UnreadableKeysInAFullSetTest() {
+    if (std::get<bool>(GetParam())) set_.require_ok(set_reserve(7 * kExtentSize));
+    set_.create_snapshot(volume_, "s");
+    leave_free_extents(0);
+    set_.require_ok(set_.write_blocks(volume_, 0, 31));
+    set_.wait_until_destaged();
+    set_.crash_controller();
+    const std::vector<Home> homes = set_.find_key_blocks();
+    set_.damage_row(homes.at(std::get<size_t>(GetParam())));
+    set_.restart_controller();
+  }
+  void end_damage() {
+    set_.run_for(2s);
+    set_.clear_read_faults();
+    set_.complete_scrub();
+    set_.run_for(2s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Extents, UnreadableKeysInAFullSetTest,
+                         testing::Combine(testing::Values(0, 2), testing::Bool()));
+
+TEST_P(UnreadableKeysInAFullSetTest, WasteNoSpaceOnceTheyHaveReturned) {
+  end_damage();
   set_.fill_volume(volume_);
   expect_no_expiry();
 }
 
-// The parameter is the log's extent whose keys are unreadable at the takeover. The last one has a single key.
-class UnreadableKeysInAFullSetTest : public SnapshotReservationTest, public testing::WithParamInterface<size_t> {};
-INSTANTIATE_TEST_SUITE_P(Extents, UnreadableKeysInAFullSetTest, testing::Values(0, 2));
-
-TEST_P(UnreadableKeysInAFullSetTest, BlockFirstWritesUntilTheyReturn) {
-  set_.create_snapshot(volume_, "s");
-  leave_free_extents(0);
-  set_.require_ok(set_.write_blocks(volume_, 0, 31));
-  set_.wait_until_destaged();
-  set_.crash_controller();
-  set_.damage_row(set_.find_key_blocks().at(GetParam()));
-  set_.restart_controller();
-  EXPECT_FALSE(set_.write_blocks(volume_, 0, 40).ok());
-  set_.wait_until([](const SetStatus& status) { return status.unprotected_volume_count == 1; });
-  set_.clear_read_faults();
-  set_.complete_scrub();
-  set_.wait_until([](const SetStatus& status) { return status.unprotected_volume_count == 0; });
-  set_.fill_volume(volume_);
-  expect_no_expiry();
+TEST_P(UnreadableKeysInAFullSetTest, FailNoWrite) {
+  set_.require_ok(set_.write_blocks(volume_, 50, 20));
+  end_damage();
+  set_.verify_set();
 }
 
 TEST_F(SnapshotReservationTest, DuplicateKeysOfATakeoverStayReserved) {
@@ -336,6 +362,21 @@ TEST(SnapshotCompactionLimitTest, CompactionTakesNoMemoryFromReaders) {
   set.run_for(200ms);
   EXPECT_EQ(set.get_info(set.volume).snapshot_bytes, 2 * kExtentSize);
   set.require_ok(set.read_blocks(other_snapshot, 0));
+}
+
+TEST(SnapshotLimitTest, VolumeHolds64PackedSnapshots) {
+  ClusterOptions options = SnapshotSet::make_options();
+  options.stripe_area_size = 4 * kMiB;
+  SnapshotSet set(options);
+  for (size_t index = 0; index < kMaxSnapshotCount; ++index) {
+    set.create_snapshot(set.volume, fmt::format("before-the-upgrade-of-2027-01-{:02}", index));
+    set.require_ok(set.write_blocks(set.volume, index));
+  }
+  expect_error(set.call(set.get_controller().create_snapshots("more", {"volume"}, 1)), ErrorCode::kResourceExhausted,
+               "limit of 64");
+  set.restart_controller();
+  EXPECT_NE(read_superblock(set.get_disk(0))->checkpoint.feature_flags & kPackedSnapshotsFeatureFlag, 0);
+  set.verify_set();
 }
 
 TEST_F(SnapshotReservationTest, NewVolumeTakesItsReserveAtOnce) {

@@ -294,7 +294,8 @@ Task<Status> Catalog::create_volume(std::string name, uint64_t size, VolumeAttri
   ECVOL_CO_RETURN_IF_ERROR(check_name(name));
   ECVOL_CO_RETURN_IF_ERROR(check_size(size));
   const TimePoint deadline = context_.get_io_deadline();
-  if (snapshot_reserve && !has_snapshots_flag_) ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
+  if (snapshot_reserve && !has_feature_flags(kSnapshotsFeatureFlag))
+    ECVOL_CO_RETURN_IF_ERROR(co_await commit_feature_flags(kSnapshotsFeatureFlag, deadline));
   ECVOL_CO_RETURN_IF_ERROR(
       co_await wait_for_change(name, count_extents(std::min(size, layout_.get_capacity())), deadline));
   std::vector<std::string> names = {std::move(name)};

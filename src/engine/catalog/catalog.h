@@ -198,7 +198,8 @@ class Catalog {
   Task<Result<std::vector<VolumeEntry>>> wait_for_volumes(const std::vector<std::string>& names,
                                                           const absl::btree_set<uint32_t>& busy_ids,
                                                           TimePoint deadline);
-  Task<Status> commit_snapshots_flag(TimePoint deadline);
+  bool has_feature_flags(uint32_t flags) const { return (committed_feature_flags_ & flags) == flags; }
+  Task<Status> commit_feature_flags(uint32_t flags, TimePoint deadline);
   // apply_change() for a change that can fail.
   Task<Status> apply_checked_change(Task<Status> change, TimePoint deadline);
   // Changes only `volumes`, and checks that the set has space for them.
@@ -264,7 +265,7 @@ class Catalog {
   void start_surveys(const absl::flat_hash_set<uint32_t>& volume_ids);
   Task<> survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state, bool may_waste);
   void set_wasted_weight(Entry& entry, uint64_t weight);
-  // kUnavailable if a refusal of `extent_count` extents may be wrong.
+  // The refusal of `extent_count` extents that the end of the surveys may free.
   Status check_surveys(uint64_t extent_count) const;
   // Precedes the cuts at once, so that no extent gets data in between.
   Status open_new_logs(const std::vector<Cut>& cuts);
@@ -342,7 +343,7 @@ class Catalog {
   bool is_compaction_requested_ = false;
   bool is_compacting_ = false;
   bool is_storing_grants_ = false;
-  bool has_snapshots_flag_ = false;  // A checkpoint of this term has committed it.
+  uint32_t committed_feature_flags_ = 0;  // Those of snapshots that a checkpoint of this term has committed.
   Notifier changed_;
 };
 

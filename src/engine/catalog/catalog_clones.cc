@@ -48,7 +48,8 @@ Task<Status> Catalog::clone_volume(std::string template_name, std::vector<std::s
       co_return make_error(ErrorCode::kInvalidArgument, "volume name {} is given twice", quote_name(name));
   }
   const TimePoint deadline = context_.get_io_deadline();
-  if (snapshot_reserve && !has_snapshots_flag_) ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
+  if (snapshot_reserve && !has_feature_flags(kSnapshotsFeatureFlag))
+    ECVOL_CO_RETURN_IF_ERROR(co_await commit_feature_flags(kSnapshotsFeatureFlag, deadline));
   Result<Entry*> entry = find_entry(template_name);
   const uint64_t extent_count = entry.ok() ? count_extents((*entry)->volume.size) * names.size() : 0;
   ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(names.front(), extent_count, deadline));

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "base/archive.h"
+#include "engine/catalog/packed_snapshots.h"
 
 namespace ecvol {
 namespace {
@@ -161,6 +162,7 @@ struct EntryExtension {
     archive.visit_ignorable(7, self.has_zero_reserve);
     archive.visit_ignorable(8, self.has_data_extent_count, self.data_extent_count);
     archive.visit_ignorable(9, self.send_reserve_extent_count);
+    archive.visit_required(10, self.packed_snapshots);
   }
 
   std::vector<StoredAttachment> attachments;  // Those that may write.
@@ -173,6 +175,7 @@ struct EntryExtension {
   bool has_data_extent_count = false;
   uint32_t data_extent_count = 0;
   uint32_t send_reserve_extent_count = 0;
+  std::vector<uint8_t> packed_snapshots;  // In place of the entries of `snapshots`.
 };
 
 void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
@@ -182,7 +185,12 @@ void encode_extension(const VolumeEntry& entry, Encoder& encoder) {
   }
   EntryExtension extension;
   extension.template_id = entry.template_id;
-  extension.snapshots = entry.snapshots;
+  extension.snapshots.epoch = entry.snapshots.epoch;
+  if (entry.snapshots.is_packed) {
+    extension.packed_snapshots = pack_snapshots(entry.snapshots.entries);
+  } else {
+    extension.snapshots.entries = entry.snapshots.entries;
+  }
   extension.rollback = entry.rollback;
   extension.snapshot_reserve_extent_count = entry.snapshot_reserve_extent_count.value_or(0);
   extension.has_zero_reserve = entry.snapshot_reserve_extent_count == 0U;
@@ -206,6 +214,12 @@ bool decode_extensions(Decoder& decoder, VolumeTableBlock& entries) {
     decoder(extension);
     const auto entry = std::ranges::find(entries, volume_id, &VolumeEntry::id);
     if (entry == entries.end() || (extension.template_id != 0 && entry->is_template())) return false;
+    if (!extension.packed_snapshots.empty()) {
+      std::optional<std::vector<SnapshotEntry>> snapshots = unpack_snapshots(extension.packed_snapshots);
+      if (!snapshots || !extension.snapshots.entries.empty()) return false;
+      extension.snapshots.entries = *std::move(snapshots);
+      extension.snapshots.is_packed = true;
+    }
     if (!extension.snapshots.is_valid()) return false;
     entry->template_id = extension.template_id;
     entry->rollback = extension.rollback;

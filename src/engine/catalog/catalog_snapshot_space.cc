@@ -38,7 +38,7 @@ uint64_t Catalog::count_added_extents(std::span<const VolumeEntry> volumes) cons
 
 Status Catalog::check_surveys(uint64_t extent_count) const {
   if (unsurveyed_extent_count_ == 0 || reserved_extent_count_ + extent_count > count_usable_extents()) return {};
-  return absl::UnavailableError("the free space is unknown until the snapshots are loaded; repeat the command");
+  return absl::ResourceExhaustedError("no space is free until the snapshots are loaded; repeat the command");
 }
 
 Status Catalog::check_snapshot_space(uint64_t extent_count, std::string_view subject) const {
@@ -46,7 +46,7 @@ Status Catalog::check_snapshot_space(uint64_t extent_count, std::string_view sub
   ECVOL_RETURN_IF_ERROR(check_surveys(extent_count));
   return make_error(ErrorCode::kResourceExhausted,
                     "no space for {}: it needs {} more, and {} are free; delete snapshots or volumes, or let "
-                    "snapshots other than backups expire with `ecvol volume set NAME --snapshot-reserve SIZE`",
+                    "snapshots that no send has made expire with `ecvol volume set NAME --snapshot-reserve SIZE`",
                     subject, format_size(extent_count * layout_.get_extent_size()),
                     format_size(count_extents_for_logs() * layout_.get_extent_size()));
 }
@@ -125,7 +125,7 @@ void Catalog::start_surveys(const absl::flat_hash_set<uint32_t>& volume_ids) {
   }
 }
 
-// First writes wait as long as the set lacks the space for the duplicates of unreadable keys that may return.
+// Unreadable keys are read again as long as the set lacks the space for their duplicates.
 Task<> Catalog::survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> state, bool may_waste) {
   const auto permit_waste = [&] { state->permit_waste(); };
   if (may_waste) co_await call_on(state->get_executor(), permit_waste);
@@ -135,10 +135,14 @@ Task<> Catalog::survey_open_log(uint32_t log_id, std::shared_ptr<VolumeState> st
     Entry* const entry = find_log_entry(log_id);
     if (entry == nullptr || entry->logs.open_log_id != log_id || context_.scope.is_stopped()) co_return;
     set_wasted_weight(*entry, survey.wasted_weight);
-    const bool must_wait = survey.may_improve && entry->logs.unreserved_weight != 0;
-    if (!must_wait) co_await call_on(state->get_executor(), permit_waste);
-    const Duration delay = std::max(context_.timeouts.min_repair_pass_interval, get_time() - start_time);
-    if (!survey.may_improve || !co_await context_.scope.sleep_for(must_wait ? delay : Duration())) co_return;
+    if (survey.may_improve && entry->logs.unreserved_weight != 0) {
+      const Duration delay = std::max(context_.timeouts.min_repair_pass_interval, get_time() - start_time);
+      if (!co_await context_.scope.sleep_for(delay)) co_return;
+      continue;
+    }
+    co_await call_on(state->get_executor(), permit_waste);
+    // Only now may a load pass an unreadable end.
+    if (std::exchange(may_waste, true) || !survey.may_improve) co_return;
   }
 }
 
@@ -254,7 +258,7 @@ uint64_t Catalog::count_available_extents(const Entry& entry, uint32_t log_id, L
 
 const Catalog::Entry* Catalog::choose_victim(const Entry& requester) const {
   const auto get_rank = [&](const auto& item) {
-    return get_expiry_rank(item.second.volume, item.second.logs, &item.second == &requester);
+    return get_expiry_rank(layout_, item.second.volume, item.second.logs, &item.second == &requester);
   };
   const auto victim = std::ranges::max_element(entries_, {}, get_rank);
   return get_rank(*victim) ? &victim->second : nullptr;
@@ -301,9 +305,9 @@ Task<Status> Catalog::set_snapshot_reserve(std::string name, std::optional<uint6
     if (std::exchange(volume.snapshot_reserve_extent_count, extent_count) == extent_count) co_return Status{};
     if (extent_count) ECVOL_CO_RETURN_IF_ERROR(check_reserve_space(count_added_extents(*volumes), *extent_count));
     ECVOL_CO_RETURN_IF_ERROR(check_entry_change(volume));
-    if (has_snapshots_flag_)
+    if (has_feature_flags(kSnapshotsFeatureFlag))
       co_return co_await apply_checked_change(change_snapshot_lists(*std::move(volumes)), deadline);
-  } while ((co_await commit_snapshots_flag(deadline)).ok());
+  } while ((co_await commit_feature_flags(kSnapshotsFeatureFlag, deadline)).ok());
   co_return context_.make_wait_error("a checkpoint");
 }
 

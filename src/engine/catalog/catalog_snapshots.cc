@@ -2,9 +2,9 @@
 #include <algorithm>
 #include <set>
 
-#include "base/archive.h"
 #include "engine/catalog/catalog.h"
 #include "engine/catalog/handle_request.h"
+#include "engine/catalog/packed_snapshots.h"
 #include "engine/catalog/volume_name.h"
 #include "engine/volume/received_volume.h"
 #include "engine/volume/request_record.h"
@@ -56,7 +56,7 @@ class SnapshotHandle final : public Volume {
 // A pending snapshot counts too.
 Status check_snapshot_list(const VolumeEntry& volume) {
   const SnapshotList& list = volume.snapshots;
-  if (encode_value(list).size() <= kMaxSnapshotListSize &&
+  if (get_encoded_size(list) <= kMaxSnapshotListSize &&
       list.entries.size() - list.count_entries(SnapshotState::kHidden) <= kMaxSnapshotCount) {
     return {};
   }
@@ -142,10 +142,10 @@ Result<std::vector<VolumeEntry>> Catalog::copy_volume_entries(const std::vector<
   return volumes;
 }
 
-Task<Status> Catalog::commit_snapshots_flag(TimePoint deadline) {
-  array_.checkpointer.add_feature_flag(kSnapshotsFeatureFlag);
+Task<Status> Catalog::commit_feature_flags(uint32_t flags, TimePoint deadline) {
+  array_.checkpointer.add_feature_flag(flags);
   ECVOL_CO_RETURN_IF_ERROR(co_await array_.checkpointer.commit_checkpoint(deadline));
-  has_snapshots_flag_ = true;
+  committed_feature_flags_ |= flags;
   co_return Status{};
 }
 
@@ -241,9 +241,12 @@ Task<Status> Catalog::create_snapshots(std::string name, std::vector<std::string
     Result<std::vector<VolumeEntry>> volumes = co_await wait_for_volumes(volume_names, creating_volume_ids_, deadline);
     if (!volumes.ok()) co_return volumes.status();
     ECVOL_CO_RETURN_IF_ERROR(add_pending_snapshots(*volumes, name, unix_seconds, creator));
-    if (has_snapshots_flag_)
+    const auto is_packed = [](const VolumeEntry& volume) { return volume.snapshots.is_packed; };
+    const uint32_t flags =
+        kSnapshotsFeatureFlag | (std::ranges::any_of(*volumes, is_packed) ? kPackedSnapshotsFeatureFlag : 0);
+    if (has_feature_flags(flags))
       co_return co_await apply_checked_change(run_creation(*std::move(volumes), request_hash, deadline), deadline);
-    ECVOL_CO_RETURN_IF_ERROR(co_await commit_snapshots_flag(deadline));
+    ECVOL_CO_RETURN_IF_ERROR(co_await commit_feature_flags(flags, deadline));
   }
 }
 
@@ -256,7 +259,8 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
   snapshot.group_size = volumes.size() > 1 ? volumes.size() : 0;
   snapshot.group_id = volumes.size() > 1 ? snapshot.id + 1 : 0;
   size_t table_size = 0;
-  for (const auto& [id, entry] : entries_) table_size += encode_value(entry.volume.snapshots).size();
+  for (const auto& [id, entry] : entries_) table_size += get_encoded_size(entry.volume.snapshots);
+  const size_t table_capacity = (layout_.get_extent_map_block() - 1) * kCatalogBodySize;
   for (VolumeEntry& volume : volumes) {
     ECVOL_RETURN_IF_ERROR(check_no_rollback(volume));
     if (is_partial_copy(volume.attributes, volume.attachments)) return make_unfinished_send_error(volume.name);
@@ -266,7 +270,7 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
     ++snapshot.id;
     snapshot.block_count = volume.size / kBlockSize;
     Executor::get_current().fill_secret({reinterpret_cast<uint8_t*>(&snapshot.random_value), sizeof(uint32_t)});
-    const size_t old_size = encode_value(list).size();
+    const size_t old_size = get_encoded_size(list);
     list.epoch = journal_space_.get_region_state().get_snapshot_epoch(volume.id);
     // A snapshot that may expire is not refused for the space that older ones lack.
     const Entry& entry = entries_.at(volume.id);
@@ -276,13 +280,22 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
       volume.data_extent_count =
           std::max(count_data_extents(entry), list.find_first_log() != nullptr ? old_count.value_or(0) : 0);
     }
+    // No later term surveys a sealed log. Before its survey, all of it may be waste.
+    if (list.find_first_log() != nullptr && volume.snapshot_reserve_extent_count.value_or(0) != 0) {
+      list.entries.back().wasted_extent_count =
+          std::max(count_wasted_extents(layout_, entry.logs, list.entries.back()), entry.unsurveyed_extent_count);
+    }
     list.entries.push_back(snapshot);
+    // A set with few snapshots stays readable for release 5.0.0.
+    list.is_packed = list.is_packed || old_size > kMaxSnapshotListSize / 2 || table_size > table_capacity / 8;
     ECVOL_RETURN_IF_ERROR(check_snapshot_list(volume));
-    table_size += encode_value(list).size() - old_size;
+    table_size += get_encoded_size(list) - old_size;
   }
   ECVOL_RETURN_IF_ERROR(check_snapshot_space(count_added_extents(volumes), "snapshot " + quote_name(name)));
-  // The other half is for the attachments, without which no guest starts.
-  if (table_size > (layout_.get_extent_map_block() - 1) * kCatalogBodySize / 2 || !store_.can_store_volumes(volumes)) {
+  // The rest is for the volumes and their attachments, without which no guest starts.
+  const size_t volumes_size =
+      std::clamp<size_t>(entries_.size() * kVolumeEntrySize, table_capacity / 4, table_capacity / 2);
+  if (table_size + volumes_size > table_capacity || !store_.can_store_volumes(volumes)) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the volume table cannot take snapshot {} of {} volumes in one change; delete older snapshots, "
                       "or name fewer volumes",

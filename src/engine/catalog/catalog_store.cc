@@ -48,7 +48,9 @@ std::vector<size_t> CatalogStore::plan_replacements(const std::vector<VolumeEntr
   std::set<size_t> changed_indexes;
   for (const VolumeEntry& entry : entries) {
     const VolumeEntry stored = copy_trim_into(entry);
-    const std::optional<size_t> table_index = choose_table_block(stored, kTrimReserveSize, remaining_sizes);
+    const bool adds_snapshot = entry.snapshots.entries.size() > find_volume(entry.id)->snapshots.entries.size();
+    const std::optional<size_t> table_index =
+        choose_table_block(stored, kTrimReserveSize + (adds_snapshot ? kSnapshotHeadroomSize : 0), remaining_sizes);
     if (!table_index) return {};
     remaining_sizes[table_indexes_.at(entry.id)] += get_encoded_size(*find_volume(entry.id));
     remaining_sizes[*table_index] -= get_encoded_size(stored);

@@ -80,6 +80,8 @@ class CatalogStore {
   // The last bytes of each table block are for a trim, whose attribute has two numbers of 16 digits, two of 4 and one
   // of 10.
   static constexpr size_t kTrimReserveSize = 64;
+  // A new snapshot leaves this much more of its block for attachments and for the claim of a send.
+  static constexpr size_t kSnapshotHeadroomSize = 384;
 
   // The blocks that a load could not decide.
   struct Doubt {

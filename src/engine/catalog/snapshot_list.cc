@@ -73,7 +73,7 @@ void SnapshotList::delete_snapshot(uint32_t id) {
   const auto entry = std::ranges::find(entries, id, &SnapshotEntry::id);
   ECVOL_CHECK(entry != entries.end(), id);
   if (has_log(*entry)) {
-    *entry = {id, SnapshotState::kHidden};
+    *entry = {.id = id, .state = SnapshotState::kHidden, .wasted_extent_count = entry->wasted_extent_count};
   } else {
     entries.erase(entry);
   }
@@ -104,7 +104,7 @@ void SnapshotList::erase_unneeded_entries() {
   const auto first = std::ranges::find_if(entries, has_log);
   entries.erase(first, std::find_if(first, entries.end(),
                                     [](const SnapshotEntry& entry) { return entry.state != SnapshotState::kHidden; }));
-  if (entries.empty()) epoch = 0;
+  if (entries.empty()) *this = {};
   ECVOL_CHECK(is_valid());
 }
 

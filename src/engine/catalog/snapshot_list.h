@@ -34,6 +34,7 @@ struct SnapshotEntry {
     archive.visit_ignorable(4, self.creator);
     archive.visit_ignorable(5, self.group_size);
     archive.visit_ignorable(6, self.merge_start_extent_count);
+    archive.visit_ignorable(7, self.wasted_extent_count);
   }
 
   uint32_t id = 0;  // The owner of its log's extents. Volumes and snapshots share one sequence of ids.
@@ -48,6 +49,8 @@ struct SnapshotEntry {
   uint32_t group_size = 0;
   // Of a hidden entry: the extents that the log before it had when a compaction began to add its keys, or 0.
   uint32_t merge_start_extent_count = 0;
+  // The extents of its sealed log that takeovers have wasted. They do not count against an explicit reserve.
+  uint32_t wasted_extent_count = 0;
 };
 
 // A rollback in progress (N14).
@@ -94,6 +97,7 @@ struct SnapshotList {
 
   uint64_t epoch = 0;  // The volume's snapshot epoch at the last addition.
   std::vector<SnapshotEntry> entries;
+  bool is_packed = false;  // Stored by pack_snapshots() in place of visit_fields().
 
  private:
   void erase_unneeded_entries();

@@ -44,9 +44,18 @@ uint64_t count_log_growth(const Layout& layout, const VolumeEntry& volume, const
   return count_missing_extents(usage, log_id, count_extents_for_weight(layout, weight + wasted_weight));
 }
 
-uint64_t count_fixed_reserve(const VolumeEntry& volume) {
-  return std::max({volume.snapshot_reserve_extent_count.value_or(0), volume.rollback.reserve_extent_count,
-                   volume.send_reserve_extent_count});
+bool has_positive_reserve(const VolumeEntry& volume) {
+  return volume.snapshot_reserve_extent_count.value_or(0) != 0;
+}
+
+// The operator's reserve, and what takeovers have wasted of it.
+uint64_t count_explicit_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage) {
+  if (!has_positive_reserve(volume)) return 0;
+  uint64_t count = volume.snapshot_reserve_extent_count.value_or(0);
+  for (const SnapshotEntry& entry : volume.snapshots.entries) {
+    if (entry.state != SnapshotState::kExpired) count += count_wasted_extents(layout, usage, entry);
+  }
+  return count;
 }
 
 }  // namespace
@@ -92,26 +101,32 @@ uint64_t count_growth_extents(const Layout& layout, const VolumeEntry& volume, c
   return std::max(first_count + open_count, count_log_growth(layout, volume, usage, last.id));
 }
 
+uint64_t count_wasted_extents(const Layout& layout, const UndoLogUsage& usage, const SnapshotEntry& snapshot) {
+  const uint64_t weight = snapshot.id == usage.open_log_id ? usage.wasted_weight : 0;
+  return std::max<uint64_t>(snapshot.wasted_extent_count, count_extents_for_weight(layout, weight));
+}
+
 uint64_t count_charged_extents(const VolumeEntry& volume, const UndoLogUsage& usage) {
   return usage.count_extents() - count_merged_extents(volume, usage);
 }
 
 uint64_t count_reserved_extents(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage) {
   const uint64_t merged_count = count_merged_extents(volume, usage);
-  return std::max(usage.count_extents() + count_growth_extents(layout, volume, usage),
-                  merged_count + count_fixed_reserve(volume));
+  const uint64_t fixed_count =
+      std::max<uint64_t>(count_explicit_reserve(layout, volume, usage),
+                         std::max(volume.rollback.reserve_extent_count, volume.send_reserve_extent_count));
+  return std::max(usage.count_extents() + count_growth_extents(layout, volume, usage), merged_count + fixed_count);
 }
 
 uint64_t count_unsurveyed_extents(const VolumeEntry& volume, const UndoLogUsage& usage) {
   const bool has_growth = get_data_extent_count(volume, usage) && needs_growth_reservation(volume);
-  return has_growth && !usage.is_surveyed ? usage.count_extents(usage.open_log_id) : 0;
+  return (has_growth || has_positive_reserve(volume)) && !usage.is_surveyed ? usage.count_extents(usage.open_log_id)
+                                                                            : 0;
 }
 
-// Only the growth is reserved anew for the duplicates. They would spend a fixed reserve.
+// The reserve of a send does not grow by the duplicates.
 bool may_waste_space(const VolumeEntry& volume, const UndoLogUsage& usage, bool has_spare_space) {
-  if (count_unsurveyed_extents(volume, usage) != 0) return has_spare_space;
-  return count_charged_extents(volume, usage) > count_fixed_reserve(volume) ||
-         std::ranges::none_of(volume.snapshots.entries, &SnapshotEntry::has_content);
+  return volume.send_reserve_extent_count == 0 && (has_spare_space || count_unsurveyed_extents(volume, usage) == 0);
 }
 
 uint32_t count_rollback_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
@@ -127,10 +142,10 @@ ExtentSource choose_extent_source(const Layout& layout, const VolumeEntry& volum
   if (allocation == LogAllocation::kMerge)
     return volume.is_rolling_back() ? ExtentSource::kNone : ExtentSource::kFreeSpace;
   const bool is_prefetch = allocation == LogAllocation::kPrefetch;
-  const bool may_expire = get_expiry_rank(volume, usage, /*is_requester=*/false).has_value();
+  const bool may_expire = get_expiry_rank(layout, volume, usage, /*is_requester=*/false).has_value();
   // An extent that may stay empty neither makes a snapshot expirable, nor takes space that cannot be taken back.
   const bool may_take_space = !is_prefetch || may_expire || lacks_growth_reservation(volume, usage);
-  if (is_prefetch && !may_expire && get_expiry_rank(volume, usage, /*is_requester=*/true).value_or(0) != 0)
+  if (is_prefetch && !may_expire && get_expiry_rank(layout, volume, usage, /*is_requester=*/true).value_or(0) != 0)
     return ExtentSource::kNone;
   UndoLogUsage next_usage = usage;
   std::vector<uint32_t>& extents = next_usage.extents_by_log.at(usage.open_log_id);
@@ -143,7 +158,8 @@ ExtentSource choose_extent_source(const Layout& layout, const VolumeEntry& volum
   return may_take_space ? ExtentSource::kFreeSpace : ExtentSource::kNone;
 }
 
-std::optional<uint64_t> get_expiry_rank(const VolumeEntry& volume, const UndoLogUsage& usage, bool is_requester) {
+std::optional<uint64_t> get_expiry_rank(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
+                                        bool is_requester) {
   const SnapshotEntry* const first = volume.snapshots.find_first_log();
   if (first == nullptr || volume.is_rolling_back()) return std::nullopt;
   if (is_protected(volume, *first)) {
@@ -153,7 +169,7 @@ std::optional<uint64_t> get_expiry_rank(const VolumeEntry& volume, const UndoLog
     return may_expire ? std::optional<uint64_t>(0) : std::nullopt;
   }
   const uint64_t extent_count = count_charged_extents(volume, usage) + (is_requester ? 1 : 0);
-  const uint64_t reserve_count = volume.snapshot_reserve_extent_count.value_or(0);
+  const uint64_t reserve_count = count_explicit_reserve(layout, volume, usage);
   return extent_count > reserve_count ? std::optional(extent_count - reserve_count) : std::nullopt;
 }
 

@@ -42,6 +42,8 @@ bool needs_growth_reservation(const VolumeEntry& volume);
 bool lacks_growth_reservation(const VolumeEntry& volume, const UndoLogUsage& usage);
 // The extents that the logs may still take whatever tenants write, if those are reserved.
 uint64_t count_growth_extents(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage);
+// What is known of the waste in the log of `snapshot`.
+uint64_t count_wasted_extents(const Layout& layout, const UndoLogUsage& usage, const SnapshotEntry& snapshot);
 // The extents of the logs, without those that an unfinished compaction has added.
 uint64_t count_charged_extents(const VolumeEntry& volume, const UndoLogUsage& usage);
 // The extents of the logs, and all that are set aside for them.
@@ -61,6 +63,7 @@ ExtentSource choose_extent_source(const Layout& layout, const VolumeEntry& volum
                                   LogAllocation allocation);
 // Of the volumes in a full set, the one with the highest rank gives up its first log. Nothing if it must not.
 // `is_requester` says that a write of this volume waits for an extent.
-std::optional<uint64_t> get_expiry_rank(const VolumeEntry& volume, const UndoLogUsage& usage, bool is_requester);
+std::optional<uint64_t> get_expiry_rank(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
+                                        bool is_requester);
 
 }  // namespace ecvol

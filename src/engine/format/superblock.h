@@ -21,7 +21,8 @@ namespace ecvol {
 // back, so the release that knows such a flag can tell that the flag's data was not maintained.
 inline constexpr uint32_t kIncompatibleFeatureMask = 0xffff;
 // By bit, the incompatible flags that are assigned. This release names those that it refuses in its error.
-inline constexpr std::array<std::string_view, 4> kFeatureNames = {"clones", "snapshots", "moves", "deferred recovery"};
+inline constexpr std::array<std::string_view, 5> kFeatureNames = {"clones", "snapshots", "moves", "deferred recovery",
+                                                                  "packed snapshots"};
 // Set before the first volume is frozen. The set may have templates, clones and zero markers.
 inline constexpr uint32_t kClonesFeatureFlag = 1;
 // Set before the first snapshot or snapshot reserve. The set may have undo logs.
@@ -29,8 +30,10 @@ inline constexpr uint32_t kSnapshotsFeatureFlag = 2;
 // Set before the first trim with a TrimStage after kPrepared, or the first intent with two entries of one row. Both
 // finish the recovery of an unreadable row later.
 inline constexpr uint32_t kDeferredRecoveryFeatureFlag = 8;
+// A volume's snapshots may be stored in the packed encoding.
+inline constexpr uint32_t kPackedSnapshotsFeatureFlag = 16;
 inline constexpr uint32_t kSupportedFeatureMask =
-    kClonesFeatureFlag | kSnapshotsFeatureFlag | kDeferredRecoveryFeatureFlag;
+    kClonesFeatureFlag | kSnapshotsFeatureFlag | kDeferredRecoveryFeatureFlag | kPackedSnapshotsFeatureFlag;
 inline constexpr size_t kMaxAddressLength = 255;
 inline constexpr size_t kMaxSpareCount = 8;
 inline constexpr size_t kMaxPreviousDiskCount = 8;

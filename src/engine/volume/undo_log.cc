@@ -36,16 +36,30 @@ void UndoLog::permit_waste() {
   changed_.notify_all();
 }
 
+void UndoLog::set_keys_blocked() {
+  are_keys_blocked_ = !may_waste_space_;
+  changed_.notify_all();
+}
+
 Task<Status> UndoLog::wait_until_loaded(RequestDeadline deadline) {
-  return wait_for_keys(is_loaded_, deadline);
+  return wait_for_keys([this] { return is_loaded_; }, deadline);
 }
 
-Task<Status> UndoLog::wait_until_permitted(RequestDeadline deadline) {
-  return wait_for_keys(may_waste_space_, deadline);
+Task<Status> UndoLog::wait_until_writable(RequestDeadline deadline) {
+  const std::function<bool()> is_decided = [this] { return may_waste_space_ || are_keys_blocked_; };
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_keys(is_decided, deadline));
+  permit_waste();
+  co_return co_await wait_until_loaded(deadline);
 }
 
-Task<Status> UndoLog::wait_for_keys(const bool& is_ready, RequestDeadline deadline) {
-  const auto is_finished = [&] { return is_ready || is_dropped_ || context_.scope.is_stopped(); };
+Task<bool> UndoLog::wait_for_load_attempt() {
+  co_await changed_.wait_until(
+      [this] { return is_loaded_ || are_keys_blocked_ || is_dropped_ || context_.scope.is_stopped(); });
+  co_return is_loaded_;
+}
+
+Task<Status> UndoLog::wait_for_keys(std::function<bool()> is_ready, RequestDeadline deadline) {
+  const auto is_finished = [&] { return is_ready() || is_dropped_ || context_.scope.is_stopped(); };
   const auto is_blocked = [&] {
     deadline.add_blockage(load_blockage_.get_time());
     return are_keys_blocked_ || services_.sessions.has_excess_loss();
@@ -237,9 +251,11 @@ Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
                              head_block_.get_key_count() == 0;
     if (is_searched)
       status = (co_await retry_during_outage([&] { return search_extent_end(cursor, head_block_); })).status();
-    if (!status.ok() && !may_waste_space_ && !co_await is_key_block_lost(cursor, get_load_deadline())) {
+    if (!status.ok() && !may_waste_space_ && !context_.scope.is_stopped() &&
+        !co_await is_key_block_lost(cursor, get_load_deadline())) {
       set_keys_blocked();
-      if (!co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval)) co_return;
+      co_await changed_.wait_until([this] { return may_waste_space_; },
+                                   get_time() + context_.timeouts.min_repair_pass_interval);
       ++extent_index;
       head_block_ = {};
     } else if (!status.ok()) {

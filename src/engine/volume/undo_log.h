@@ -50,10 +50,12 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   // Until permit_waste(), a loaded log takes no key, and its load waits for an unreadable end that may return.
   bool may_waste_space() const { return may_waste_space_; }
   void permit_waste();
-  Task<Status> wait_until_permitted(RequestDeadline deadline);
-  // Says that both waits are for keys with damage beyond p.
-  void set_keys_blocked() { are_keys_blocked_ = !may_waste_space_; }
-  bool are_keys_blocked() const { return are_keys_blocked_; }
+  // Waits for the load and for permit_waste(). Unreadable keys fail no write, so it permits their waste itself.
+  Task<Status> wait_until_writable(RequestDeadline deadline);
+  // Returns whether the log is loaded, and false once unreadable keys delay that.
+  Task<bool> wait_for_load_attempt();
+  // Says that only unreadable keys delay permit_waste().
+  void set_keys_blocked();
   // A later log gets the further keys. `is_stored` says that an earlier term has written this one.
   void seal_log(bool is_stored = false);
   // No further operation starts.
@@ -120,7 +122,7 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   Task<Result<uint64_t>> find_unused_block(uint64_t begin, uint64_t end,
                                            absl::FunctionRef<uint64_t(uint64_t)> get_address,
                                            absl::FunctionRef<bool(uint64_t index, const Block&)> is_used);
-  Task<Status> wait_for_keys(const bool& is_ready, RequestDeadline deadline);
+  Task<Status> wait_for_keys(std::function<bool()> is_ready, RequestDeadline deadline);
   Task<> load_keys(std::shared_ptr<UndoLog> self);
   void enqueue_keys(std::vector<BlockWrite> copies);
   Task<> allocate_extents(std::shared_ptr<UndoLog> self, size_t count, bool may_expire);

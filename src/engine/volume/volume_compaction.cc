@@ -13,6 +13,10 @@ constexpr size_t kMaxKeptHiddenLogCount = 8;
 // One batch runs at a time in the whole set, and a pause of its duration follows it.
 constexpr size_t kMergeBatchKeyCount = 120;
 
+Task<Status> return_success() {
+  co_return Status{};
+}
+
 }  // namespace
 
 bool VolumeState::is_merge_cancelled(const UndoLogs& logs) const {
@@ -53,6 +57,9 @@ Task<Status> VolumeState::read_needed_keys(const UndoLogs& logs,
 }
 
 Task<Status> VolumeState::move_keys(const UndoLogs& logs, std::span<const NeededKeys::value_type> keys) {
+  for (; keys.size() > kMergeBatchKeyCount; keys = keys.subspan(kMergeBatchKeyCount))
+    ECVOL_CO_RETURN_IF_ERROR(co_await move_keys(logs, keys.first(kMergeBatchKeyCount)));
+  if (keys.empty()) co_return Status{};
   const TimePoint start_time = get_time();
   const auto is_cancelled = [&] { return is_merge_cancelled(logs); };
   if (is_cancelled()) co_return absl::CancelledError("the compaction is cancelled");
@@ -88,10 +95,10 @@ Task<std::optional<uint64_t>> VolumeState::plan_merge(uint32_t log_id) {
   if (estimate.first_log_id != logs.front()->get_id() || estimate.has_content != has_content) {
     uint64_t copy_count = 0;
     uint64_t key_count = 0;
-    const auto count_keys = [&](const NeededKeys& keys) -> Task<Status> {
+    const auto count_keys = [&](const NeededKeys& keys) {
       key_count += keys.size();
       copy_count += std::ranges::count(keys, UndoKind::kCopy, [](const auto& key) { return key.second.kind; });
-      co_return Status{};
+      return return_success();
     };
     if (!(co_await read_needed_keys(logs, count_keys)).ok()) co_return std::nullopt;
     const uint64_t block_count = copy_count + divide_rounding_up(key_count - copy_count, kUndoKeysPerBlock);
@@ -107,13 +114,7 @@ Task<std::optional<uint64_t>> VolumeState::plan_merge(uint32_t log_id) {
 Task<bool> VolumeState::merge_undo_log(uint32_t log_id) {
   const UndoLogs logs = list_merge_logs(log_id);
   if (logs.empty()) co_return false;
-  const auto move_batches = [&](const NeededKeys& keys) -> Task<Status> {
-    for (size_t index = 0; index < keys.size(); index += kMergeBatchKeyCount) {
-      const size_t count = std::min(kMergeBatchKeyCount, keys.size() - index);
-      ECVOL_CO_RETURN_IF_ERROR(co_await move_keys(logs, std::span(keys).subspan(index, count)));
-    }
-    co_return Status{};
-  };
+  const auto move_batches = [&](const NeededKeys& keys) { return move_keys(logs, keys); };
   if (!(co_await read_needed_keys(logs, move_batches)).ok()) co_return false;
   if (is_merge_cancelled(logs) || logs[logs.size() - 2]->has_uncommitted_keys()) co_return false;
   std::erase(undo_logs_, logs.back());

@@ -12,6 +12,7 @@ Task<LogSurvey> VolumeState::survey_open_log(uint32_t log_id) {
   if (undo_logs_.empty() || undo_logs_.back()->get_id() != log_id) co_return LogSurvey{};
   const std::shared_ptr<UndoLog> log = undo_logs_.back();
   const uint64_t extent_weight = get_extent_weight(context_.layout);
+  if (!co_await log->wait_for_load_attempt()) co_return LogSurvey{log->get_extent_count() * extent_weight, true};
   SavedBlocks found_blocks;
   LogSurvey survey;
   uint64_t first_weight = 0;  // Both are of the cursor's extent.
@@ -23,17 +24,11 @@ Task<LogSurvey> VolumeState::survey_open_log(uint32_t log_id) {
   };
   UndoPosition cursor;
   for (int pass_count = 0; pass_count < 2 && log->accepts_keys() && !context_.scope.is_stopped();) {
-    if (!log->is_loaded() && log->are_keys_blocked())
-      co_return LogSurvey{log->get_extent_count() * extent_weight, true};
     const uint32_t extent_index = cursor.extent_index;
     const Result<bool> is_finished = co_await log->read_keys(cursor, add_key, context_.get_io_deadline());
-    const bool is_awaited =
-        absl::IsUnavailable(is_finished.status()) && (services_.sessions.has_excess_loss() || !log->is_loaded());
+    const bool is_awaited = absl::IsUnavailable(is_finished.status()) && services_.sessions.has_excess_loss();
     if (!is_finished.ok() && !is_awaited) {
-      if (!log->may_waste_space() && !co_await log->is_key_block_lost(cursor, context_.get_io_deadline())) {
-        survey.may_improve = true;
-        log->set_keys_blocked();
-      }
+      if (!co_await log->is_key_block_lost(cursor, context_.get_io_deadline())) survey.may_improve = true;
       cursor = {cursor.extent_index + 1};
     }
     if (cursor.extent_index != extent_index) {
@@ -47,6 +42,7 @@ Task<LogSurvey> VolumeState::survey_open_log(uint32_t log_id) {
     co_await context_.scope.sleep_for(is_awaited ? context_.timeouts.expiry_check_interval : Duration());
   }
   survey.wasted_weight += std::min(extent_weight, duplicate_weight);
+  if (survey.may_improve) log->set_keys_blocked();
   co_return survey;
 }
 

@@ -167,13 +167,13 @@ Task<Status> VolumeState::save_old_blocks(WriteEntries::iterator entry, VolumeBl
     }
     if (std::exchange(log, undo_logs_.back()) != undo_logs_.back()) blocks = entry->blocks;
     if (!log->is_loaded()) {
-      ECVOL_CO_RETURN_IF_ERROR(co_await log->wait_until_loaded(deadline));
+      ECVOL_CO_RETURN_IF_ERROR(co_await log->wait_until_writable(deadline));
       continue;
     }
     blocks.begin = find_unsaved_block(*log, blocks, skipped_blocks);
     if (blocks.begin == blocks.end) break;
     if (!log->may_waste_space()) {
-      ECVOL_CO_RETURN_IF_ERROR(co_await log->wait_until_permitted(deadline));
+      ECVOL_CO_RETURN_IF_ERROR(co_await log->wait_until_writable(deadline));
       continue;
     }
     // Afterwards no other write changes the blocks until this one is queued (N4).

@@ -79,7 +79,7 @@ TEST(SnapshotSpaceRuleTest, NothingExpiresWithoutConsent) {
     const VolumeEntry& volume = state.volume;
     const SnapshotEntry& first = volume.snapshots.entries.front();
     for (const bool is_requester : {false, true}) {
-      if (!get_expiry_rank(volume, state.usage, is_requester)) continue;
+      if (!get_expiry_rank(kLayout, volume, state.usage, is_requester)) continue;
       ASSERT_EQ(first.origin, 0);
       if (const std::optional<uint32_t> reserve = volume.snapshot_reserve_extent_count) {
         ASSERT_GT(state.usage.count_extents() + is_requester, *reserve);
@@ -117,8 +117,8 @@ TEST(SnapshotSpaceRuleTest, AllocationTakesFreeSpaceOnlyIfItsSourceSaysSo) {
       next.add_extent(state.usage.open_log_id);
       ASSERT_LE(next.count_reserved(), state.count_reserved() + (source != ExtentSource::kReservation ? 1 : 0));
       if (allocation == LogAllocation::kPrefetch && source != ExtentSource::kNone && !state.has_pending_entry() &&
-          !get_expiry_rank(state.volume, state.usage, false) && state.volume.send_reserve_extent_count == 0) {
-        ASSERT_FALSE(get_expiry_rank(next.volume, next.usage, false));
+          !get_expiry_rank(kLayout, state.volume, state.usage, false) && state.volume.send_reserve_extent_count == 0) {
+        ASSERT_FALSE(get_expiry_rank(kLayout, next.volume, next.usage, false));
       }
     }
   });
@@ -137,7 +137,7 @@ TEST(SnapshotSpaceRuleTest, WriteOfATenantHasItsSpaceOrAVictim) {
          state.add_extent(log_id)) {
       if (choose_extent_source(kLayout, volume, state.usage, LogAllocation::kWrite) == ExtentSource::kReservation)
         continue;
-      ASSERT_TRUE(get_expiry_rank(volume, state.usage, /*is_requester=*/true));
+      ASSERT_TRUE(get_expiry_rank(kLayout, volume, state.usage, /*is_requester=*/true));
     }
   });
 }
@@ -151,8 +151,8 @@ TEST(SnapshotSpaceRuleTest, ExtentsOfACompactionNeitherUseTheReserveNorCauseAnEx
     merging.add_extent(1);
     ASSERT_EQ(merging.count_reserved(), state.count_reserved() + 1);
     for (const bool is_requester : {false, true}) {
-      ASSERT_EQ(get_expiry_rank(merging.volume, merging.usage, is_requester),
-                get_expiry_rank(state.volume, state.usage, is_requester));
+      ASSERT_EQ(get_expiry_rank(kLayout, merging.volume, merging.usage, is_requester),
+                get_expiry_rank(kLayout, state.volume, state.usage, is_requester));
     }
   });
 }
