@@ -19,10 +19,11 @@ class SlowMemberDamageTest : public testing::Test {
   }
 
   void add_media_errors(bool is_cleared_by_write) {
-    for (const uint64_t block : damaged_blocks_) {
-      set_.get_disk(kDamagedMember)
-          .add_read_fault(set_.find_home(volume_, block).disk_block, 1, {.is_cleared_by_write = is_cleared_by_write});
-    }
+    std::vector<uint64_t> disk_blocks;
+    disk_blocks.reserve(damaged_blocks_.size());
+    for (const uint64_t block : damaged_blocks_) disk_blocks.push_back(set_.find_home(volume_, block).disk_block);
+    for (const uint64_t disk_block : disk_blocks)
+      set_.get_disk(kDamagedMember).add_read_fault(disk_block, 1, {.is_cleared_by_write = is_cleared_by_write});
   }
 
   // The slow member's blocks in the damaged rows.
@@ -74,9 +75,11 @@ TEST_F(SlowMemberDamageTest, MemberIsKeptBesideBlocksThatNoWriteRepairs) {
 }
 
 TEST_F(SlowMemberDamageTest, EvictionVerifiesTheRowsOfQueuedWrites) {
+  // The search reads the blocks, which would find the errors.
+  const std::vector<uint64_t> blocks = list_neighbor_blocks();
   add_media_errors(/*is_cleared_by_write=*/true);
   set_.remove_member(0);
-  write_beside_slow_member(list_neighbor_blocks());
+  write_beside_slow_member(blocks);
   EXPECT_GT(set_.get_status().counters.at("evictions"), 0);
   expect_no_loss();
 }
@@ -122,6 +125,7 @@ TEST_F(SlowMemberDamageTest, MemberWithBlocksThatNoWriteRepairsIsFailing) {
 TEST_F(SlowMemberDamageTest, ScrubCountsNoRepairThatItsDiskHasLost) {
   SimulatedDisk& disk = set_.get_disk(kDamagedMember);
   std::vector<uint64_t> disk_blocks;
+  disk_blocks.reserve(damaged_blocks_.size());
   for (const uint64_t block : damaged_blocks_) disk_blocks.push_back(set_.find_home(volume_, block).disk_block);
   for (const uint64_t disk_block : disk_blocks) disk.get_media().flip_bits(disk_block);
   disk.set_write_fault_function([&](const OperationInfo&, uint64_t disk_block) {
