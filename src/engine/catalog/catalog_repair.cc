@@ -182,6 +182,7 @@ Task<Status> Catalog::restore_catalog() {
 Task<> Catalog::commit_restoration() {
   const TimePoint deadline = get_time() + context_.options.io_timeout / 2;
   std::vector<Task<bool>> trims;
+  trims.reserve(volume_lanes_.size());
   for (const VolumeLane& volume_lane : volume_lanes_)
     trims.push_back(run_on(volume_lane.lane->get_executor(), volume_lane.lane->wait_until_trimmed(deadline)));
   const bool are_rows_current = std::ranges::count(co_await run_all(std::move(trims)), false) == 0;
