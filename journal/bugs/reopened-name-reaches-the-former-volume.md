@@ -6,9 +6,10 @@
 
 **Cause.** A reconnection that had only read could have been a further connection beside the lost one. So the agent still expected the lost one, and took the new disk for it.
 
-**Fix.** After such a connection the name is ambiguous. It opens the same volume while that has the name, and is refused otherwise.
+**First fix.** After such a connection the name was refused if the volume had been renamed. But a guest can also remove the disk before it has reconnected. The agent sees nothing of that, and the new disk then sends what a reconnection sends.
 
-**Still open.** If the guest removes the disk before it has reconnected, the agent sees nothing of that. The new disk then sends what a reconnection sends, and that must get the renamed volume.
-Refusing both would pause each guest whose worker is killed after a rename. A disk with `NAME@IDENTITY`, as `volume show` prints it, is not affected.
+**Fix.** Every open of a name that is still in use is refused while its volume has another name, as in 5.0.0.
 
-**Test.** `test_disk_that_is_added_again_never_gets_the_renamed_volume`, whose second case is an expected failure.
+**Cost.** A guest with a plain name whose volume is renamed and whose worker is killed pauses until the volume is renamed back. A disk with `NAME@IDENTITY`, as `volume show` prints it, is not affected.
+
+**Test.** `test_disk_that_is_added_again_never_gets_the_renamed_volume`.

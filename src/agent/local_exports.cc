@@ -18,7 +18,8 @@ class LocalExport final : public NbdExport {
     use_ = {.is_guest = table_.is_guest(), .is_read_only = get_properties().is_read_only};
   }
   ~LocalExport() override {
-    if (record_ != nullptr) record_->remove_connection(resolutions_, classify_end());
+    if (record_ != nullptr)
+      record_->remove_connection(resolutions_, use_.is_lost() || (is_reconnection_ && !use_.could_be_reconnection()));
     if (attachment_ != nullptr) table_.release_attachment(*attachment_);
     table_.remove_export();
   }
@@ -29,7 +30,6 @@ class LocalExport final : public NbdExport {
     record_ = &record;
     resolutions_ = name.resolutions;
     is_reconnection_ = name.is_reconnection;
-    is_same_volume_ = name.is_same_volume;
     return {};
   }
 
@@ -80,12 +80,6 @@ class LocalExport final : public NbdExport {
   }
 
  private:
-  ConnectionEnd classify_end() const {
-    if (use_.is_lost()) return ConnectionEnd::kLost;
-    if (!is_reconnection_ || use_.could_be_reconnection()) return ConnectionEnd::kClosed;
-    return use_.has_sent_request && !is_same_volume_ ? ConnectionEnd::kAmbiguous : ConnectionEnd::kLost;
-  }
-
   void record_write() {
     use_.has_written = true;
     table_.end_migration();
@@ -129,7 +123,6 @@ class LocalExport final : public NbdExport {
   LocalClient client_;
   ProcessRecord* record_ = nullptr;
   ProcessRecord::Resolutions resolutions_;
-  bool is_same_volume_ = false;
   bool is_reconnection_ = false;  // The record has taken it for one.
   ConnectionUse use_;
   const bool follows_loss_ = attachment_ != nullptr && attachment_->use.has_lost_connection();
@@ -164,12 +157,6 @@ Task<Result<std::shared_ptr<NbdExport>>> LocalExportProvider::open_export(NbdOpe
     const std::string volume = format_export_name({.name = name.name, .identity = name.identity});
     const Result<Attachment*> attachment = co_await attachments_.acquire_attachment(
         volume, resolved->name_use, name.attachment_id == nbd::kReadOnlyAttachmentId, deadline);
-    if (absl::IsNotFound(attachment.status()) && resolved->is_reconnection) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "this process may still be using an earlier volume named {}; restart it, or open the "
-                           "NAME@IDENTITY of `ecvol volume show`: {}",
-                           name.name, get_message(attachment.status()));
-    }
     ECVOL_CO_RETURN_IF_ERROR(attachment.status());
     const Result<nbd::NegotiatedExport> description = co_await (*attachment)->volume->renew_connection(deadline);
     if (!description.ok()) {

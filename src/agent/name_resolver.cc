@@ -22,8 +22,8 @@ Task<Result<ResolvedName>> NameResolver::resolve_name(std::string export_name, T
   ECVOL_CO_RETURN_IF_ERROR(parsed_name.status());
   ResolvedName resolved{.name = *parsed_name};
   ExportName& name = resolved.name;
-  resolved.is_same_volume = name.attachment_id == kSameVolumeLabel;
-  if (resolved.is_same_volume) name.attachment_id.clear();
+  const bool is_same_volume = name.attachment_id == kSameVolumeLabel;
+  if (is_same_volume) name.attachment_id.clear();
   if (!name.attachment_id.empty() && name.attachment_id != nbd::kReadOnlyAttachmentId) {
     co_return make_error(ErrorCode::kInvalidArgument, "the agent takes no label; open '{0}', or '{0}+{1}' to read",
                          format_export_name({.name = name.name, .identity = name.identity}),
@@ -31,14 +31,14 @@ Task<Result<ResolvedName>> NameResolver::resolve_name(std::string export_name, T
   }
   // No name contains a colon, and an identity does.
   if (name.identity.empty() && name.name.find(':') != std::string::npos) name.identity = name.name;
-  if (name.identity.empty()) ECVOL_CO_RETURN_IF_ERROR(co_await resolve_volume(resolved, deadline));
+  if (name.identity.empty()) ECVOL_CO_RETURN_IF_ERROR(co_await resolve_volume(resolved, is_same_volume, deadline));
   if (get_set_uuid(format_export_name(name)).empty())
     co_return make_error(ErrorCode::kInvalidArgument, "volume identity '{:.64}' is not SET_UUID:NUMBER", name.identity);
   if (!name.snapshot_name.empty() && !name.snapshot_nonce) ECVOL_CO_RETURN_IF_ERROR(resolve_snapshot(resolved));
   co_return resolved;
 }
 
-Task<Status> NameResolver::resolve_volume(ResolvedName& resolved, TimePoint deadline) {
+Task<Status> NameResolver::resolve_volume(ResolvedName& resolved, bool is_same_volume, TimePoint deadline) {
   ExportName& name = resolved.name;
   const NameBinding* const binding = record_.find_binding(name.name);
   const bool is_bound = binding != nullptr;
@@ -46,24 +46,31 @@ Task<Status> NameResolver::resolve_volume(ResolvedName& resolved, TimePoint dead
     name.identity = binding->value;
     resolved.is_reconnection = binding->expects_reconnection();
     resolved.name_use = nbd::NameUse::kInherited;
-  } else if (resolved.is_same_volume) {
+  } else if (is_same_volume) {
     co_return make_error(ErrorCode::kNotFound, "this process has opened no volume as '{:.200}'", name.name);
   }
-  if (!resolved.is_reconnection && !resolved.is_same_volume) {
+  if (!is_same_volume) {
     const nbd::AttachmentRequest request{.operation = nbd::AttachmentOperation::kFind,
                                          .volume = format_export_name({.name = name.name, .identity = name.identity}),
                                          .process = attachments_.get_process(),
                                          .guest = attachments_.get_incoming_guest()};
     const SearchOptions search = attachments_.make_open_search(deadline);
     const Result<nbd::AttachmentEntry> entry = co_await look_up_name(controllers_, search, request);
+    if (resolved.is_reconnection && absl::IsNotFound(entry.status())) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "this process may still be using an earlier volume named {}; restart it, or open the "
+                           "NAME@IDENTITY of `ecvol volume show`: {}",
+                           name.name, get_message(entry.status()));
+    }
     ECVOL_CO_RETURN_IF_ERROR(entry.status());
     const Result<ExportName> found = parse_export_name(entry->volume);
     ECVOL_CO_RETURN_IF_ERROR(found.status());
-    // A further connection of one image and a new disk of a guest look alike, and would mean different volumes.
+    // A reconnection, a further connection of one image and a new disk of a guest look alike, and the last would mean
+    // another volume. The agent cannot see that a disk without a connection is removed.
     if (is_bound && found->name != name.name) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "this process is still using an earlier volume named {}, which is now {}; open the "
-                           "NAME@IDENTITY of `ecvol volume show`",
+                           "NAME@IDENTITY of `ecvol volume show`, or rename that volume back",
                            name.name, entry->volume);
     }
     name.identity = found->identity;

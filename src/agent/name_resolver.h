@@ -15,7 +15,6 @@ struct ResolvedName {
   nbd::NameUse name_use = nbd::NameUse::kNone;
   ProcessRecord::Resolutions resolutions{};  // What the client has left to the agent.
   bool is_reconnection = false;
-  bool is_same_volume = false;  // It has the label with which `grow` opens a further connection.
 };
 
 class NameResolver {
@@ -26,7 +25,7 @@ class NameResolver {
   Task<Result<ResolvedName>> resolve_name(std::string export_name, TimePoint deadline);
 
  private:
-  Task<Status> resolve_volume(ResolvedName& resolved, TimePoint deadline);
+  Task<Status> resolve_volume(ResolvedName& resolved, bool is_same_volume, TimePoint deadline);
   Status resolve_snapshot(ResolvedName& resolved) const;
 
   Controllers& controllers_;

@@ -8,7 +8,7 @@
 
 namespace ecvol::agent {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NameBinding, value, open_count, lost_count, may_have_lost_connection)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NameBinding, value, open_count, lost_count)
 
 Result<ProcessRecord> ProcessRecord::load(std::filesystem::path path, nbd::HostIdentity host) {
   ProcessRecord record(std::move(path), std::move(host));
@@ -49,16 +49,15 @@ Status ProcessRecord::add_connection(const Resolutions& resolutions) {
   return {};
 }
 
-void ProcessRecord::remove_connection(const Resolutions& resolutions, ConnectionEnd end) {
+void ProcessRecord::remove_connection(const Resolutions& resolutions, bool may_reconnect) {
   if (resolutions.empty()) return;
   for (const auto& [name, value] : resolutions) {
     NameBinding& binding = bindings_.at(name);
     ECVOL_CHECK(binding.open_count != 0, name);
     --binding.open_count;
-    binding.may_have_lost_connection |= end == ConnectionEnd::kAmbiguous;
-    if (end == ConnectionEnd::kLost) {
+    if (may_reconnect) {
       ++binding.lost_count;
-    } else if (binding.open_count == 0 && binding.lost_count == 0 && !binding.may_have_lost_connection) {
+    } else if (binding.open_count == 0 && binding.lost_count == 0) {
       bindings_.erase(name);
     }
   }

@@ -20,15 +20,7 @@ struct NameBinding {
 
   std::string value;
   uint32_t open_count = 0;
-  uint32_t lost_count = 0;                // Of the connections that the process has not closed, and has not replaced.
-  bool may_have_lost_connection = false;  // The name then selects `value` or nothing, until the process ends.
-};
-
-enum class ConnectionEnd : uint8_t {
-  kClosed,
-  kLost,  // It is lost, or it was opened beside a lost one.
-  // It has followed a lost one and has only read, so it may have been that one's reconnection or a further connection.
-  kAmbiguous,
+  uint32_t lost_count = 0;  // Of the connections that the process has not closed, and has not replaced.
 };
 
 class ProcessRecord {
@@ -44,7 +36,7 @@ class ProcessRecord {
   const NameBinding* find_binding(const std::string& name) const;
   // Precedes the end of the handshake. Fails without a change if a name has another value, or cannot be stored.
   Status add_connection(const Resolutions& resolutions);
-  void remove_connection(const Resolutions& resolutions, ConnectionEnd end);
+  void remove_connection(const Resolutions& resolutions, bool may_reconnect);
 
  private:
   using Bindings = std::map<std::string, NameBinding>;

@@ -103,8 +103,9 @@ def test_reader_whose_worker_was_killed_reaches_no_later_volume_of_its_name(clus
     agent.signal_worker(reader.process.pid, signal.SIGKILL)
     cluster.run_admin("volume", "rename", "db", "old")
     cluster.create_volume("db", "8MiB")
-    write_pattern(f"{cluster.uri}/old", 1)
-    assert reader.connect(agent.get_uri("db+ro")).read_values() == [1]
+    with pytest.raises(NbdError):
+        reader.connect(agent.get_uri("db+ro"))
+    assert "earlier volume named db" in agent.log_path.read_text()
 
 
 @pytest.mark.parametrize("export_name, arguments", [("db", GUEST), ("db+ro", GUEST), ("db", ())])

@@ -54,7 +54,7 @@ def kill_worker(agent, client):
 
 
 @pytest.mark.parametrize("export_name", ["db", "db+ro", "db/daily"])
-def test_connections_that_workers_have_lost_return_to_their_volume(cluster, uri, agent, start_client, export_name):
+def test_connections_that_workers_have_lost_reach_only_their_volume(cluster, uri, agent, start_client, export_name):
     cluster.run_admin("snapshot", "create", "daily", "db")
     client = start_client(agent.get_uri(export_name)).connect(agent.get_uri(export_name))
     replace_volume(cluster)
@@ -63,12 +63,15 @@ def test_connections_that_workers_have_lost_return_to_their_volume(cluster, uri,
         kill_worker(agent, client)
         agent.kill_listener()
         agent.start_listener()
-        for _ in range(2):
-            assert client.connect(agent.get_uri(export_name)).read_values() == [1]
+        with pytest.raises(NbdError, match="policy"):
+            client.connect(agent.get_uri(export_name))
+    cluster.run_admin("volume", "rename", "db", "new")
+    cluster.run_admin("volume", "rename", "old", "db")
+    for _ in range(2):
+        assert client.connect(agent.get_uri(export_name)).read_values() == [1]
 
 
-@pytest.mark.parametrize("has_reconnected", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the agent cannot see the removal of an unconnected disk"))])
+@pytest.mark.parametrize("has_reconnected", [False, True])
 def test_disk_that_is_added_again_never_gets_the_renamed_volume(cluster, uri, agent, start_client, has_reconnected):
     guest = start_client(agent.get_uri("db"), *GUEST)
     kill_worker(agent, guest)
