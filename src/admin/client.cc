@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <httplib.h>
+#include <openssl/ssl.h>
 
 #include <csignal>
 #include <thread>
@@ -14,6 +15,8 @@ namespace ecvol {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+// httplib::Client takes a URL, and reads most IPv6 literals in it as host names.
+using HttpClient = std::unique_ptr<httplib::ClientImpl>;
 
 // Remembers the members that were being synchronized, so that an abandoned rebuild does not pass for a complete one.
 class RebuildWatcher {
@@ -74,32 +77,46 @@ bool is_url(const std::string& endpoint) {
   return endpoint.starts_with("http://") || endpoint.starts_with("https://");
 }
 
-Result<httplib::Client> make_tls_client(const std::string& url, const std::string& credentials_directory) {
+// httplib sends every host as the server name, where RFC 6066 forbids literals. GnuTLS refuses those of IPv6.
+void omit_server_name(SSL_CTX* context) {
+  SSL_CTX_set_info_callback(context, [](const SSL* session, int event, int /*result*/) {
+    if (event == SSL_CB_HANDSHAKE_START) SSL_set_tlsext_host_name(const_cast<SSL*>(session), nullptr);
+  });
+}
+
+Result<HttpClient> make_tls_client(const std::string& url, const std::string& credentials_directory) {
   if (credentials_directory.empty())
     return make_error(ErrorCode::kInvalidArgument, "'{}' needs --credentials or $ECVOL_CREDENTIALS", url);
-  ECVOL_RETURN_IF_ERROR(parse_host_port(url.substr(url.find("//") + 2)).status());
+  const Result<HostPort> address = parse_host_port(url.substr(url.find("//") + 2));
+  ECVOL_RETURN_IF_ERROR(address.status());
   const CredentialFiles files(credentials_directory);
   for (const std::string& path : {files.ca_file, files.certificate_file, files.key_file}) {
     if (access(path.c_str(), R_OK) != 0)
       return make_system_error(ErrorCode::kUnauthenticated, errno, fmt::format("cannot read '{}'", path));
   }
-  httplib::Client client(url, files.certificate_file, files.key_file);
-  if (!client.is_valid()) {
+  auto client =
+      std::make_unique<httplib::SSLClient>(address->host, address->port, files.certificate_file, files.key_file);
+  if (!client->is_valid()) {
     return make_error(ErrorCode::kUnauthenticated, "'{}' and '{}' are not a certificate and its key",
                       files.certificate_file, files.key_file);
   }
-  client.set_ca_cert_path(files.ca_file);
-  client.set_tcp_nodelay(true);
-  return client;
+  if (address->host.find(':') != std::string::npos) omit_server_name(client->ssl_context());
+  client->set_ca_cert_path(files.ca_file);
+  client->set_tcp_nodelay(true);
+  return HttpClient(std::move(client));
 }
 
-Result<httplib::Client> make_http_client(const std::string& endpoint, const std::string& credentials_directory) {
+Result<HttpClient> make_http_client(const std::string& endpoint, const std::string& credentials_directory) {
   const std::string url = endpoint.substr(0, endpoint.find_last_not_of('/') + 1);
   if (endpoint.starts_with("https://")) return make_tls_client(url, credentials_directory);
-  if (is_url(endpoint)) return httplib::Client(url);
-  httplib::Client client(endpoint, 80);
-  client.set_address_family(AF_UNIX);
-  client.set_default_headers({{"Host", "localhost"}});
+  if (is_url(endpoint)) {
+    const std::string authority = url.substr(std::min(url.size(), endpoint.find("//") + 2));
+    const HostPort address = parse_host_port(authority).value_or(HostPort{authority, 80});
+    return std::make_unique<httplib::ClientImpl>(address.host, address.port);
+  }
+  auto client = std::make_unique<httplib::ClientImpl>(endpoint, 80);
+  client->set_address_family(AF_UNIX);
+  client->set_default_headers({{"Host", "localhost"}});
   return client;
 }
 
@@ -138,8 +155,9 @@ Result<Json> AdminClient::exchange_json(const std::string& operation, const Json
       std::min<Duration>(timeout_, std::chrono::ceil<std::chrono::milliseconds>(deadline_ - Clock::now()));
   if (timeout <= Duration::zero()) return absl::DeadlineExceededError("the timeout has expired");
   const TimePoint deadline = Clock::now() + timeout;
-  Result<httplib::Client> client = make_http_client(endpoint_, credentials_directory_);
-  ECVOL_RETURN_IF_ERROR(client.status());
+  const Result<HttpClient> new_client = make_http_client(endpoint_, credentials_directory_);
+  ECVOL_RETURN_IF_ERROR(new_client.status());
+  const HttpClient& client = *new_client;
   client->set_connection_timeout(timeout);
   client->set_read_timeout(timeout);
   client->set_write_timeout(timeout);

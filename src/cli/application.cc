@@ -1,5 +1,9 @@
 #include "cli/application.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
 #include "cli/certificate_command.h"
 #include "cli/controller_command.h"
 #include "cli/disk_command.h"
@@ -11,6 +15,24 @@
 #include "cli/volume_command.h"
 
 namespace ecvol {
+namespace {
+
+std::string strip_leading_zeros(std::string text) {
+  if (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit))
+    text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+  return text;
+}
+
+// CLI11 reads an integer with a leading zero as octal, so `disk offline 010` would select member 8.
+void make_integers_decimal(CLI::App& command) {
+  for (CLI::Option* const option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("UINT") || type_name.starts_with("INT")) option->transform(strip_leading_zeros);
+  }
+  for (CLI::App* const subcommand : command.get_subcommands(nullptr)) make_integers_decimal(*subcommand);
+}
+
+}  // namespace
 
 int run_application(int argument_count, char** arguments, const std::string& version,
                     const std::function<void(CLI::App&, CommandContext&)>& add_further_commands) {
@@ -35,6 +57,7 @@ int run_application(int argument_count, char** arguments, const std::string& ver
   add_certificate_commands(app, context);
   add_fleet_commands(app, context);
   add_further_commands(app, context);
+  make_integers_decimal(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -69,17 +69,23 @@ Status check_server_stop(const SetReport& report, const FleetServer& server, boo
     return make_refusal("has no ready controller on another server, so its volumes would stop");
   bool has_reachable_member = false;
   uint32_t lost_count = 0;
+  uint32_t remaining_count = 0;  // With the unreliable members, which `tolerated_failure_count` omits.
   for (const MemberStatus& member : report.status->members) {
     if (server.has_disk(member.incoming_address))
       return make_refusal(fmt::format("is copying member {} to the server", member.index));
-    if (!is_on_server(member, server)) continue;
+    if (!is_on_server(member, server)) {
+      remaining_count += member.state == MemberState::kInSync ? 1 : 0;
+      continue;
+    }
     has_reachable_member |= member.is_reachable;
     lost_count += member.state == MemberState::kInSync && !member.is_unreliable ? 1 : 0;
   }
   const uint32_t tolerated_count = report.status->tolerated_failure_count;
   if (!has_reachable_member || tolerated_count > lost_count) return {};
-  if (tolerated_count < lost_count || report.status->state == SetState::kUnavailable)
+  if (tolerated_count < lost_count || remaining_count < report.status->data_count ||
+      report.status->state == SetState::kUnavailable) {
     return make_refusal("would stop; it is " + format_health(*report.status));
+  }
   if (may_lose_redundancy) return {};
   return make_refusal("would have no redundancy left, which needs --yes; it is " + format_health(*report.status));
 }

@@ -183,6 +183,9 @@ Status run_fleet_volume_creation(const CommandContext& context, const FleetVolum
   const Result<std::vector<Json>> volumes =
       confirm_name_change(*client, {(*set)->name, {options.name}, "", options.ignores_down_sets});
   ECVOL_RETURN_IF_ERROR(volumes.status());
+  const Result<SetStatus>& set_status = std::ranges::find(inventory.reports, *set, &SetReport::set)->status;
+  if (set_status.ok() && set_status->tolerated_failure_count == 0)
+    fmt::print(stderr, "ecvol: set {} has no redundancy left\n", (*set)->name);
   context.print_result(volumes->front(), fmt::format("Created volume {} with {} in set {}.", options.name,
                                                      format_size(size), (*set)->name));
   return {};

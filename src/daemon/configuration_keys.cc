@@ -63,7 +63,7 @@ std::vector<Setting> bind_fixed_settings(Configuration& configuration) {
       bind_setting("engine.io_timeout", engine.io_timeout, timeout),
       bind_setting("engine.absence_timeout", engine.absence_timeout, timeout),
       bind_setting("engine.reconnect_grace", engine.reconnect_grace, make_short_duration_codec(0s, 1h)),
-      bind_setting("engine.spare_timeout", engine.spare_timeout, make_duration_codec(0s, 8760h)),
+      bind_setting("engine.spare_timeout", engine.spare_timeout, make_duration_codec(1ms, 8760h)),
       bind_setting("engine.lease_duration", engine.lease_duration, make_duration_codec(10ms, 1min)),
       bind_setting("engine.checkpoint_interval", engine.checkpoint_interval, make_short_duration_codec(1ms, 10s)),
       bind_setting("engine.min_hedge_delay", engine.min_hedge_delay, make_short_duration_codec(10us, 1h)),

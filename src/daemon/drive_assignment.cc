@@ -18,12 +18,18 @@ struct LostMember {
   uint32_t max_other_member_count = 0;                    // On the server of its new drive.
 };
 
+// The operator may have given a member another address than the pod lists for its drive.
+std::string find_member_server(const std::vector<PodDrive>& drives, const MemberStatus& member) {
+  const std::string server = find_drive_server(drives, member.address);
+  return server.empty() ? absl::AsciiStrToLower(member.server) : server;
+}
+
 std::map<std::string, uint32_t> count_other_members(const std::vector<PodDrive>& drives, const SetStatus& set,
                                                     uint32_t member) {
   std::map<std::string, uint32_t> counts;
   for (const MemberStatus& other : set.members) {
     if (other.index == member) continue;
-    ++counts[find_drive_server(drives, other.address)];
+    ++counts[find_member_server(drives, other)];
     if (!other.incoming_address.empty()) ++counts[find_drive_server(drives, other.incoming_address)];
   }
   return counts;
@@ -33,7 +39,7 @@ std::set<std::string> list_answering_servers(const std::vector<PodDrive>& drives
   std::set<std::string> servers;
   for (const SetStatus& set : sets) {
     for (const MemberStatus& member : set.members) {
-      if (member.is_reachable) servers.insert(find_drive_server(drives, member.address));
+      if (member.is_reachable) servers.insert(find_member_server(drives, member));
     }
   }
   return servers;
@@ -56,8 +62,7 @@ void add_lost_members(const std::vector<PodDrive>& drives, const std::set<std::s
   }
   for (const MemberStatus* const member : members) {
     // A silent server may be rebooting, and its members wait for far longer than a dead drive.
-    const bool may_return =
-        !member->needs_spare || !answering_servers.contains(find_drive_server(drives, member->address));
+    const bool may_return = !member->needs_spare || !answering_servers.contains(find_member_server(drives, *member));
     lost_members.push_back({.priority = {redundancy++, may_return, set.set_uuid, member->index},
                             .is_requested = member->index == requested_index,
                             .parity_count = set.parity_count,

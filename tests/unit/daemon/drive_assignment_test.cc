@@ -56,6 +56,13 @@ TEST_F(DriveAssignmentTest, DeadDrivePrecedesTheMemberOfASilentServer) {
   EXPECT_EQ(assign_server(blank_drives, {rebooting, with_dead_drive}, 4), "none");
 }
 
+TEST_F(DriveAssignmentTest, MemberAtAnUnlistedAddressCountsTowardItsServer) {
+  SetStatus set = make_set("a", {0, 1, 2, 3, 4}, {1});
+  set.members[0].address = "nbd://alias:7001";
+  set.members[0].server = "S0";
+  EXPECT_EQ(assign_server({add_drive(0), add_drive(5)}, {set}, 1), "s5");
+}
+
 TEST_F(DriveAssignmentTest, ServerWithFewerMembersIsPreferredAndOneWithPIsRefused) {
   const SetStatus set = make_set("a", {0, 1, 1, 2, 3}, {0});
   EXPECT_EQ(assign_server({add_drive(1), add_drive(2), add_drive(4)}, {set}, 0), "s4");

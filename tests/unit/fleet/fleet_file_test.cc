@@ -6,6 +6,7 @@
 #include "fleet/server_configuration.h"
 #include "fleet/set_plan.h"
 #include "process/text_file.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol {
 namespace {
@@ -99,6 +100,28 @@ TEST(SetPlanTest, PodOf14ServersGets13SetsAndAReserve) {
 TEST(SetPlanTest, NoServerGetsMoreMembersThanTheParity) {
   EXPECT_TRUE(plan_sets(*load_fleet_text(format_pod(3, 4)), {.data_count = 4, .set_count = 2}).ok());
   EXPECT_FALSE(plan_sets(*load_fleet_text(format_pod(2, 12)), {.data_count = 4, .set_count = 1}).ok());
+}
+
+// With p = 1, a set can use a blank drive only on a server that has none of its members.
+TEST(SetPlanTest, EverySetCanUseTheReserveWithOneParity) {
+  expect_known_bug("can use no blank drive", [] {
+    const Fleet fleet = *load_fleet_text(format_pod(9, 2));
+    const std::vector<FleetSet> sets = *plan_sets(fleet, {.data_count = 4, .parity_count = 1});
+    const auto count_members = [](const FleetSet& set, const FleetServer& server) {
+      return std::ranges::count_if(set.disks, [&](const std::string& disk) { return server.has_disk(disk); });
+    };
+    const auto has_blank_drive = [&](const FleetServer& server) {
+      size_t member_count = 0;
+      for (const FleetSet& set : sets) member_count += count_members(set, server);
+      return member_count < server.drives.size();
+    };
+    for (const FleetSet& set : sets) {
+      const auto is_usable = [&](const FleetServer& server) {
+        return has_blank_drive(server) && count_members(set, server) == 0;
+      };
+      EXPECT_TRUE(std::ranges::any_of(fleet.servers, is_usable)) << set.name << " can use no blank drive";
+    }
+  });
 }
 
 }  // namespace

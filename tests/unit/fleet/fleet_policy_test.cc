@@ -1,8 +1,10 @@
 #include "cli/fleet_policy.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/buffer.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol {
 namespace {
@@ -65,6 +67,27 @@ TEST_F(FleetPolicyTest, StopNeedsAnotherControllerAndNoCopyToTheServer) {
   reports[1].status->members[2].incoming_address = "nbd://s0:7002";
   reports[2].status = absl::UnavailableError("no answer");
   for (const SetReport& report : reports) EXPECT_FALSE(check_server_stop(report, server_, true).ok());
+}
+
+TEST_F(FleetPolicyTest, StopOfAFailingMemberNeedsKOtherMembers) {
+  SetReport report = make_report(first_);
+  report.status->tolerated_failure_count = 0;
+  report.status->members[0].is_unreliable = true;
+  report.status->members[2].state = MemberState::kAbsent;
+  EXPECT_EQ(check_server_stop(report, server_, true), Status());
+  report.status->members[3].state = MemberState::kAbsent;
+  for (const bool may_lose_redundancy : {false, true})
+    EXPECT_THAT(get_message(check_server_stop(report, server_, may_lose_redundancy)), testing::HasSubstr("would stop"));
+}
+
+// The offline member is all that `maintenance s1` leaves in the set's status.
+TEST_F(FleetPolicyTest, ControllerOnAServerInMaintenanceDoesNotCountAsRemaining) {
+  expect_known_bug("the last controller may stop", [this] {
+    SetReport report = make_report(first_);
+    report.status->tolerated_failure_count = 1;
+    report.status->members[1] = {.index = 1, .address = "nbd://s1:7001", .is_offline = true, .server = "s1"};
+    EXPECT_FALSE(check_server_stop(report, server_, true).ok()) << "the last controller may stop";
+  });
 }
 
 }  // namespace

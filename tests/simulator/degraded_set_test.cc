@@ -1,0 +1,101 @@
+// A further fault of a disk in a set that has lost members.
+#include <gtest/gtest.h>
+
+#include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
+
+namespace ecvol::simulator {
+namespace {
+
+// The target has the block whose read the source holds, so every row has k readable blocks (P7).
+TEST(DegradedSetTest, HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy) {
+  expect_known_bug("the switch has stopped the set", [] {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.has_local_disks = true;
+    TestSet set(limit_rebuild_rate(options, 2s));
+    VolumeModel& volume = set.create_full_volume();
+    const Home home = set.find_home(volume, 0);
+    SimulatedDisk& source = set.get_disk(home.member_index);
+    set.restart_controller();
+    set.wait_for_state(SetState::kHealthy);
+    set.replace_member(home.member_index);
+    set.wait_until([&](const SetStatus& status) {
+      const std::optional<RebuildStatus>& copy = status.members[home.member_index].rebuild;
+      return copy && copy->cursor_bytes > copy->total_bytes / 2;
+    });
+    source.add_read_fault(home.disk_block, 1, {.kind = ReadFault::Kind::kTimeout, .delay = 3s});
+    for (const uint32_t distance : {4, 5}) set.remove_member((home.member_index + distance) % 6);
+    ASSERT_EQ(set.read_blocks(volume, 0), Status());
+    set.wait_until([&](const SetStatus& status) {
+      const std::optional<RebuildStatus>& copy = status.members[home.member_index].rebuild;
+      return !copy || copy->cursor_bytes == copy->total_bytes;
+    });
+    set.run_for(500ms);
+    EXPECT_EQ(set.write_blocks(volume, 64), Status()) << "the switch has stopped the set";
+  });
+}
+
+// The rebuild takes under 50 ms if the returned disk is fast.
+TEST(DegradedSetTest, SlowCatchUpDoesNotDelayARebuild) {
+  expect_known_bug("the rebuild has not ended", [] {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.stripe_area_size = 4 * kMiB;
+    TestSet set(options);
+    VolumeModel& volume = set.create_full_volume();
+    for (const uint32_t member : {0, 1}) set.remove_member(member);
+    set.fill_volume(volume);
+    set.wait_until_destaged();
+    set.get_disk(1).set_delay_function([&](const OperationInfo& operation) {
+      return operation.is_write() && set.is_in_volume_area(operation) ? 60ms : 0ms;
+    });
+    set.get_disk(1).power_on();
+    set.wait_for_member_state(1, MemberState::kCatchingUp);
+    set.run_for(200ms);
+    set.replace_member(0);
+    set.run_for(100ms);
+    EXPECT_EQ(set.get_status().members[0].state, MemberState::kInSync) << "the rebuild has not ended";
+  });
+}
+
+TEST(DegradedSetTest, BlockOfAnAbsentMemberIsReportedIfItsParitiesAreCorrupt) {
+  expect_known_bug("the failing block is not reported", [] {
+    TestSet set(4, 2);
+    VolumeModel& volume = set.create_full_volume();
+    const Home home = set.find_home(volume, 0);
+    const Layout layout = read_superblock(set.get_disk(0))->layout;
+    const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+    set.restart_controller();
+    set.wait_for_state(SetState::kHealthy);
+    set.remove_member(home.member_index);
+    for (const uint32_t position : {4, 5})
+      set.get_disk(layout.get_member(row, position)).get_media().corrupt_block(home.disk_block);
+    ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+    set.run_for(1s);
+    const SetStatus status = set.get_status();
+    EXPECT_GT(status.bad_block_count + status.unreadable_block_count, 0) << "the failing block is not reported";
+  });
+}
+
+// Only the written blocks are intact in their rows, which have three losses for the moment (P7).
+TEST(DegradedSetTest, WritesToIntactBlocksOfManyDamagedRowsSucceed) {
+  expect_known_bug("a write to an intact block has failed", [] {
+    ClusterOptions options = make_cluster_options(4, 2);
+    options.stripe_area_size = 4 * kMiB;
+    TestSet set(options);
+    VolumeModel& volume = set.create_full_volume();
+    std::vector<std::pair<uint64_t, Home>> intact_blocks;
+    for (uint64_t block = 0; intact_blocks.size() < 480; ++block) {
+      if (const Home home = set.find_home(volume, block); home.member_index == 3)
+        intact_blocks.emplace_back(block, home);
+    }
+    set.remove_member(0);
+    for (const auto& [block, home] : intact_blocks) {
+      for (const uint32_t member : {1, 2}) set.get_disk(member).add_read_fault(home.disk_block, 1, {});
+    }
+    for (const auto& [block, home] : intact_blocks)
+      ASSERT_EQ(set.write_blocks(volume, block), Status()) << "a write to an intact block has failed";
+  });
+}
+
+}  // namespace
+}  // namespace ecvol::simulator
