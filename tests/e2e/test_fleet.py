@@ -93,7 +93,7 @@ def test_client_of_a_name_reaches_no_later_volume_in_another_set(pod, start_agen
     wait_until(lambda: client.process.pid not in agent.list_workers(), "the end of the worker")
     with pytest.raises(NbdError):
         client.connect(agent.get_uri("db"))
-    assert ("was taken from" if arguments[0] == "rename" else "earlier volume named db") in agent.log_path.read_text()
+    assert "earlier volume named db" in agent.log_path.read_text()
     assert start_client(agent.get_uri("db")).read_values() == [0]
 
 

@@ -151,12 +151,8 @@ def test_process_whose_worker_is_killed_never_reaches_a_later_volume(cluster, ur
         cluster.run_admin("volume", *command)
     cluster.create_volume("db", "4MiB")
     agent.signal_worker(guest.process.pid, signal.SIGKILL)
-    if commands[-1][0] == "rename":
-        guest.connect(agent.get_uri("db")).write_value(2)
-        assert len(run_json(cluster, "volume", "show", "old")["attachments"]) == 1
-    else:
-        with pytest.raises(NbdError, match="policy"):
-            guest.connect(agent.get_uri("db"))
+    with pytest.raises(NbdError, match="policy"):
+        guest.connect(agent.get_uri("db"))
     assert show_volume(cluster)["attachments"] == []
     start_client(agent.get_uri("db")).write_value(1)
 
