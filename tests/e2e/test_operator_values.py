@@ -22,7 +22,8 @@ def test_admin_client_reaches_ipv6_literals(start_cluster, work_directory):
     """The IPv4-mapped addresses are literals with letters, and need no further address of the interface."""
     authority = work_directory / "authority"
     run_ecvol("certificate", "create-authority", authority)
-    for role, options in (("operator", []), ("server", ["--address=::1"])):
+    for role in ("operator", "server"):
+        options = ["--address=::1"] if role == "server" else []
         run_ecvol("certificate", "issue", role, "--role", role, "--authority", authority,
                   "--output", work_directory / role, *options)
     admin_port = find_free_port()
