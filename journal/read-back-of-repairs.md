@@ -12,6 +12,9 @@ What went wrong on the way:
 
 - One read for each block kept a scrub waiting beyond its test's timeout, with 1,024 repaired blocks on a disk that takes 40 ms. A read now has up to 64 blocks, and is split after an error.
 - Holding the writes of the checksum table's rows stopped the journal of a 2+1 set with a dead member (`TableMediaErrorTest.DiskFailureDuringAWriteToAnUnreadableRowFailsNoWrite`). A new write of such a row now takes it off the list.
+- The reads of an evicted disk's rows could deadlock. With two silent members, the other journals filled, a destage held its rows while its intent waited for a segment, and the window waited for those rows.
+  A model met that while it wrote another test; 5 of 40 seeds never answered a write again. The omission now proceeds once its first item has waited for `absence_timeout`, and rows that nothing has read are then exposed as in 5.0.0.
+  Deleting the reads would expose them in every eviction, and a window that needs no fence was not tried. `EvictionVerificationTest` shows the deadlock.
 
 The list is not stored, because a new mark would need a feature flag in every set that has had a media error. After a takeover, a sector that stays unreadable is unknown until a read or a scrub meets it again.
 An eviction still reads the rows of its queued writes then.

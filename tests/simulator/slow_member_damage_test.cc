@@ -84,6 +84,21 @@ TEST_F(SlowMemberDamageTest, EvictionVerifiesTheRowsOfQueuedWrites) {
   expect_no_loss();
 }
 
+// In some runs one of the members is evicted just before both are absent, and the others' journals are full by then.
+TEST(EvictionVerificationTest, StopsNoWriteIfAFullJournalHoldsItsRows) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    TestSet set(4, 2, seed);
+    VolumeModel& volume = set.create_full_volume();
+    set.run_for(1s);
+    for (const uint32_t member : {3, 4}) set.get_disk(member).set_link_state(set.get_node().host, LinkState::kCutOff);
+    set.start_load();
+    set.run_for(300ms);
+    const auto write = set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+    ECVOL_CHECK(set.get_scheduler().run_until([&] { return write->has_value(); }, 1s), seed);
+    EXPECT_EQ(set.stop_load().error_count, 0) << "seed=" << seed;
+  }
+}
+
 TEST_F(SlowMemberDamageTest, BlocksThatNoWriteRepairsKeepTheQueuedWritesOfAnAbsentMember) {
   add_media_errors(/*is_cleared_by_write=*/false);
   set_.complete_scrub();

@@ -186,6 +186,7 @@ void HomeWriter::restart_items(SessionId session_id) {
     item.next_write = 0;
     item.needs_verification = is_evicted && slot_ < context_.layout.get_member_count();
     item.tickets.clear();
+    item.verification_deadline = kNoDeadline;
     // A new session forgives only part of the lag, or a disk that keeps reconnecting would never be left out.
     item.start_time = std::max(item.start_time, get_time() - context_.options.absence_timeout);
   }
@@ -251,6 +252,12 @@ void HomeWriter::request_verifications() {
     }
     item.needs_verification = pending_count != previous_count;
   }
+  // The window waits for a destage of its rows, whose intent may need the journal space that only the omission frees.
+  const auto first = std::ranges::find(queued_, true, &Item::needs_verification);
+  if (first == queued_.end()) return;
+  first->verification_deadline = std::min(first->verification_deadline, get_time() + context_.options.absence_timeout);
+  if (get_time() < first->verification_deadline) return;
+  for (Item& item : queued_) item.needs_verification = false;
 }
 
 // An item that a damaged row needs stays until its lane has rejournaled the row, which may wait for later items.

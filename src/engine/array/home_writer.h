@@ -55,6 +55,7 @@ class HomeWriter {
     bool has_omission = false;
     bool needs_verification = false;  // See request_verifications().
     VerificationQueue::Tickets tickets{};
+    TimePoint verification_deadline = kNoDeadline;  // Set once it is the first item that needs one.
 
     void report_flush();
   };
