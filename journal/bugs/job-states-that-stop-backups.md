@@ -9,6 +9,8 @@
 **Fix.** An earlier snapshot whose send fails is replaced by a new one. A send that lacks space applies retention and is repeated. A source without room for a snapshot
 gives up its bookmark. A label that leaves no room for `--keep` is refused by the first run.
 
+At first a second site's older bookmark kept a full target from giving up the backup that was due, although a bookmark keeps no copies.
+
 **Cost.** A state that fails to be sent twice is not kept. `--keep 25` takes labels of at most 14 characters.
 
 **Tests.** `BackupPlanTest.EveryStateLeadsToANewBackupAndKeepsForeignSnapshots`, and `test_backup_replaces_a_snapshot_that_has_a_bad_block`,

@@ -11,6 +11,9 @@ snapshots or bookmarks.
 **Fix.** A copy that an operator has made of a backup is no link, and a target without a link must be empty, without snapshots and no larger than the source. An empty
 volume of at most that size is still taken, because the manual of 5.0.0 had users prepare such volumes.
 
+The same test then found two more paths: an original that had once been a backup's volume, and a forced restore into one. A job now refuses the volume that its source's stored owner names,
+`send --force` ends the mark of a backup's volume, and a vault's job refuses a restored volume (`test_job_leaves_an_original_that_was_once_a_backups_volume`, `test_job_of_the_vault_leaves_a_forced_restore`).
+
 **Cost.** None.
 
 **Tests.** `BackupPlanTest.JobOfTheTargetsSetLeavesTheOriginalAndARestoredVolume` and `OnlyAnEmptyVolumeThatIsNoLargerCountsAsPrepared`, and

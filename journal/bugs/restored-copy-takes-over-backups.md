@@ -12,4 +12,4 @@ did with `--keep 21`, so a full list now costs the job's own oldest backup.
 **Cost.** After a disaster, an operator has to delete the earlier backups.
 
 **Tests.** `BackupPlanTest.CopyInAnotherSetDeletesNoBackupAndYieldsToTheOriginal` and `FullListCostsTheOldestOwnBackupButNeverTheLast`, and
-`test_smaller_volume_that_another_set_restores_gets_backups_until_the_original_returns` in `tests/e2e/test_backup_jobs.py`.
+`test_smaller_restored_volume_gets_backups_until_the_original_returns` in `tests/e2e/test_backup_jobs.py`.

@@ -96,6 +96,12 @@ class BackupPlanner {
     owner_.set_ids.push_back(job_.source_set_id);
     const BackupOwner stored = target_.owner.value_or(BackupOwner{.set_ids = {0}});
     const CommonCopy common = find_common_copy();
+    // A vault's job must not send its backups over their original, or over a restore of them.
+    const PlannedSnapshot* const last_copy = find_last_snapshot(target_, is_copy);
+    const bool is_original = source_.owner && source_.owner->volume_id == compute_job_id(target_.identity);
+    const bool is_restore = source_.is_backup && !target_.is_backup && last_copy != nullptr &&
+                            last_copy->creator == kOperatorCreator && last_copy != common.copy;
+    if (is_original || is_restore) return make_other_owner_error();
     const bool is_same_set = stored.set_ids.back() == job_.source_set_id;
     if (common.creator != 0 && (is_same_set || !common.is_restored)) owner_.creator = common.creator;
     if (stored.volume_id == owner_.volume_id) owner_.creator = stored.creator;
@@ -110,11 +116,15 @@ class BackupPlanner {
       return {};
     }
     if (stored.displaced_volume_id == owner_.volume_id) return {};
-    if (common.copy == nullptr ? !target_.owner && is_target_unused()
-                               : !target_.owner || common.copy->creator == kUnknownCreator ||
-                                     common.copy == find_last_snapshot(target_, is_copy)) {
+    if (common.copy == nullptr
+            ? !target_.owner && is_target_unused()
+            : !target_.owner || common.copy->creator == kUnknownCreator || common.copy == last_copy) {
       return {};
     }
+    return make_other_owner_error();
+  }
+
+  Status make_other_owner_error() const {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the target volume {0} holds other data than this volume's backups; give each source set its own "
                       "--prefix, or rename it with `ecvol volume rename {0} NEW_NAME`",
@@ -207,8 +217,8 @@ class BackupPlanner {
     if (const PlannedSnapshot* backup = find_due_backup(job_.keep_count)) return {Action::kDeleteBackup, *backup};
     // The send would make this one due. Its log becomes free only if no older snapshot needs it.
     const PlannedSnapshot* const backup = find_due_backup(job_.keep_count - 1);
-    if (backup != nullptr && backup == &target_.snapshots.front() && progress_.missing_bytes &&
-        *progress_.missing_bytes <= backup->log_bytes)
+    if (backup != nullptr && backup == &*std::ranges::find_if(target_.snapshots, &PlannedSnapshot::is_ready) &&
+        progress_.missing_bytes && *progress_.missing_bytes <= backup->log_bytes)
       return {Action::kDeleteBackup, *backup};
     // Snapshots that are not the job's may leave no entries for `keep_count` backups.
     if (progress_.missing_bytes == 0 && target_.snapshots.size() > compute_max_keep_count(job_.label)) {

@@ -74,7 +74,7 @@ class SnapshotSender {
  private:
   const char* get_received_value() const {
     if (plan_.keeps_reservation) return "";
-    if (options_.is_backup || target_volume_.is_backup) return kReceivedBackupValue;
+    if (options_.is_backup || (target_volume_.is_backup && !options_.force)) return kReceivedBackupValue;
     return plan_.snapshot.origin.empty() ? kReceivedCopyValue : kReceivedRestoreValue;
   }
 

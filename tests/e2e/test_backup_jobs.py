@@ -86,7 +86,7 @@ def test_job_leaves_an_idle_volume_that_has_the_targets_name(cluster, vault):
     check_export(uri, content)
 
 
-def test_smaller_volume_that_another_set_restores_gets_backups_until_the_original_returns(cluster, vault, start_cluster):
+def test_smaller_restored_volume_gets_backups_until_the_original_returns(cluster, vault, start_cluster):
     _, content = create_filled_volume(cluster, "db", MIB)
     [first] = run_backup(cluster, vault, "db")
     cluster.run_admin("volume", "resize", "db", "--size", 2 * MIB)
@@ -109,6 +109,29 @@ def test_job_of_the_vault_leaves_the_original_of_a_volume_that_it_has_taken_into
     write_random(f"{vault.uri}/db", 0, BLOCK_SIZE, bytearray(content))
     run_backup(vault, cluster, "--all", expected_status=1)
     check_export(uri, content)
+
+
+def test_job_leaves_an_original_that_was_once_a_backups_volume(cluster, vault):
+    _, content = create_filled_volume(cluster, "db", MIB)
+    run_backup(cluster, vault, "--all")
+    write_random(f"{vault.uri}/db", 0, BLOCK_SIZE, content)
+    cluster.run_admin("volume", "delete", "db", "--with-snapshots")
+    run_backup(vault, cluster, "--all")
+    write_random(f"{cluster.uri}/db", 0, BLOCK_SIZE, bytearray(content))
+    run_backup(cluster, vault, "--all", expected_status=1)
+    check_export(f"{vault.uri}/db", content)
+
+
+def test_job_of_the_vault_leaves_a_forced_restore(cluster, vault, start_cluster):
+    uri, content = create_filled_volume(cluster, "db", MIB)
+    [first] = run_backup(cluster, vault, "--all")
+    write_random(uri, 0, BLOCK_SIZE, bytearray(content))
+    run_backup(cluster, vault, "--all")
+    replacement = start_cluster()
+    run_backup(vault, replacement, "--all")
+    vault.run_admin("snapshot", "send", first["name"], "--to", replacement.socket, "--force")
+    run_backup(vault, replacement, "--all", expected_status=1)
+    check_export(f"{replacement.uri}/db", content)
 
 
 def test_first_of_two_concurrent_sources_keeps_the_target(cluster, vault, start_cluster):

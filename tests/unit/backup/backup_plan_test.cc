@@ -301,6 +301,7 @@ TEST(BackupPlanTest, ExpiredOrDeletedNewSnapshotIsAnError) {
 TEST(BackupPlanTest, FullTargetLosesOnlyADueBackupWhoseSpaceSuffices) {
   Model model = make_model_with_backups();
   model.target.snapshots.front().log_bytes = kLogSize;
+  model.target.snapshots.insert(model.target.snapshots.begin(), {.id = "foreign", .state = State::kBookmark});
   model.source.snapshots.push_back({.name = format_name(2000), .creator = kJobCreator});
   for (const uint32_t keep_count : {1, 2, 3}) {
     for (const std::optional<uint64_t> size : {std::optional<uint64_t>(), {kLogSize}, {kLogSize + 1}}) {
