@@ -29,7 +29,7 @@ After a takeover, writes start before the log's keys are loaded, and save some b
 | Writes always wait for the keys | Exact, but 300 volumes with 64 GiB of changes have 38 GB of keys. |
 | A fixed slack | Enough takeovers exceed any. |
 | A stored allowance for each takeover | Two commits of the catalog in each takeover |
-| Count the waste again in each term | Chosen. A background *survey* reads the newest log in order, restores its bitmap and reports the waste. Until then the set holds back as many extents as that log has. If it lacks those, the first writes wait for the survey instead. |
+| Count the waste again in each term | Chosen. A background *survey* reads the newest log in order, restores its bitmap and reports the waste. Until then the set holds back as many extents as that log has. If it lacks those, the first writes wait for the survey instead. A command that needs them is repeated after it; a random run showed that a refusal at once was wrong. |
 
 An independent test broke two versions of the details:
 

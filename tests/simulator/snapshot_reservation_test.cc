@@ -277,6 +277,23 @@ TEST_P(UnreadableKeysInAFullSetTest, FailNoWrite) {
   set_.verify_set();
 }
 
+TEST_F(SnapshotReservationTest, ChangeWaitsForTheSpaceThatASurveyHoldsBack) {
+  VolumeModel& other = set_.create_volume("other", kExtentSize);
+  set_.fill_volume(other);
+  set_.require_ok(set_.call(set_.get_controller().set_snapshot_reserve("other", 0)));
+  set_.create_snapshot(volume_, "s");
+  set_.require_ok(set_.write_blocks(volume_, 0, 64));
+  set_.create_snapshot(other, "s");
+  leave_free_extents(3);
+  set_.wait_until_destaged();
+  const Home home = set_.find_key_blocks().front();
+  set_.set_delay_function([home](const OperationInfo& info) {
+    return !info.is_write() && info.first_block == home.disk_block ? Duration(50ms) : Duration();
+  });
+  set_.restart_controller();
+  EXPECT_EQ(set_.call(set_.get_controller().set_snapshot_reserve("other", 3 * kExtentSize)), Status());
+}
+
 TEST_F(SnapshotReservationTest, DuplicateKeysOfATakeoverStayReserved) {
   set_.create_snapshot(volume_, "s");
   set_.require_ok(set_.write_blocks(volume_, 0, 64));

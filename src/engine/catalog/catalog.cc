@@ -223,10 +223,6 @@ Result<VolumeInfo> Catalog::get_volume_info(const std::string& name) {
 
 Task<Status> Catalog::wait_for_change(std::string name, uint64_t extent_count, TimePoint deadline) {
   if (totals_.is_damaged) co_return absl::DataLossError("the catalog is damaged, so volumes cannot be changed");
-  const auto needs_no_survey = [&] {
-    return unsurveyed_extent_count_ == 0 || extent_count <= count_unreserved_extents();
-  };
-  co_await context_.scope.wait_until(changed_, needs_no_survey, deadline - context_.options.io_timeout / 2);
   // A short zeroing ends here. After a long one has begun, first writes to the volume wait for it instead.
   const auto needs_no_zeroing = [&] {
     return extent_count <= totals_.free_bytes / layout_.get_extent_size() || extent_count > count_unreserved_extents();

@@ -88,6 +88,14 @@ class Catalog {
   Task<Status> set_snapshot_reserve(std::string name, std::optional<uint64_t> size);
   // Without `saved_block_count`, it releases the space.
   Task<Result<uint64_t>> reserve_send_space(std::string name, std::optional<uint64_t> saved_block_count);
+  // Whether a change was refused only for the space that the surveys of a takeover hold back. It may then be repeated
+  // after wait_for_surveys(), which returns false in an outage.
+  static bool is_survey_refusal(const Status& status);
+  template <typename T>
+  static bool is_survey_refusal(const Result<T>& result) {
+    return is_survey_refusal(result.status());
+  }
+  Task<bool> wait_for_surveys();
   Task<Status> resolve_bad_block(std::string name, uint64_t offset, bool is_stored);
   // Gives up the damaged parts of the catalog: their ranges read as zeros afterwards, and their extents are freed.
   Task<Status> restore_catalog();
@@ -108,9 +116,6 @@ class Catalog {
   Task<Status> drain(TimePoint deadline);
 
  private:
-  // For wait_for_change(), if the change knows its space only afterwards.
-  static constexpr uint64_t kUnknownExtentCount = UINT64_MAX;
-
   struct Entry {
     VolumeEntry volume;                      // As committed.
     std::optional<VolumeEntry> next_volume;  // Is being committed. The space for both is reserved.

@@ -68,6 +68,7 @@ Task<Status> Catalog::start_rollbacks(std::vector<VolumeEntry> volumes, Rollback
     volume.rollback = {snapshot_id, count_rollback_reserve(layout_, volume, entry.logs, extent_counts[index])};
   }
   if (const uint64_t added_count = count_added_extents(volumes); added_count > count_extents_for_logs()) {
+    ECVOL_CO_RETURN_IF_ERROR(check_surveys(added_count));
     co_return make_error(ErrorCode::kResourceExhausted,
                          "no space for the rollback: the later snapshots need {} more, and {} are free",
                          format_size(added_count * layout_.get_extent_size()),

@@ -7,6 +7,11 @@
 #include "engine/catalog/volume_name.h"
 
 namespace ecvol {
+namespace {
+
+constexpr char kSurveyRefusal[] = "the free space is unknown until the snapshots are loaded; repeat the command";
+
+}  // namespace
 
 void Catalog::update_snapshot_reservation(Entry& entry) {
   uint64_t count = count_reserved_extents(layout_, entry.volume, entry.logs);
@@ -38,7 +43,19 @@ uint64_t Catalog::count_added_extents(std::span<const VolumeEntry> volumes) cons
 
 Status Catalog::check_surveys(uint64_t extent_count) const {
   if (unsurveyed_extent_count_ == 0 || reserved_extent_count_ + extent_count > count_usable_extents()) return {};
-  return absl::ResourceExhaustedError("no space is free until the snapshots are loaded; repeat the command");
+  return absl::UnavailableError(kSurveyRefusal);
+}
+
+bool Catalog::is_survey_refusal(const Status& status) {
+  return status.message() == kSurveyRefusal;
+}
+
+Task<bool> Catalog::wait_for_surveys() {
+  const auto is_finished = [this] { return unsurveyed_extent_count_ == 0; };
+  while (!co_await context_.scope.wait_until(changed_, is_finished, context_.get_io_deadline())) {
+    if (context_.scope.is_stopped() || services_.is_closed || array_.sessions.has_excess_loss()) co_return false;
+  }
+  co_return true;
 }
 
 Status Catalog::check_snapshot_space(uint64_t extent_count, std::string_view subject) const {
@@ -297,7 +314,7 @@ Status Catalog::check_reserve_space(uint64_t extent_count, uint64_t reserve_coun
 Task<Status> Catalog::set_snapshot_reserve(std::string name, std::optional<uint64_t> size) {
   const TimePoint deadline = context_.get_io_deadline();
   do {
-    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, kUnknownExtentCount, deadline));
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, 0, deadline));
     Result<std::vector<VolumeEntry>> volumes = copy_volume_entries({name});
     if (!volumes.ok()) co_return volumes.status();
     VolumeEntry& volume = volumes->front();
@@ -321,7 +338,7 @@ Task<Result<uint64_t>> Catalog::reserve_send_space(std::string name, std::option
   const Result<uint64_t> log_extent_count =
       co_await run_on(state->get_executor(), state->count_log_extents(block_count, deadline));
   if (!log_extent_count.ok()) co_return log_extent_count.status();
-  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, kUnknownExtentCount, deadline));
+  ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change(name, 0, deadline));
   entry = find_entry(name);
   if (!entry.ok()) co_return entry.status();
   const UndoLogUsage& logs = (*entry)->logs;

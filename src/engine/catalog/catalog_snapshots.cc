@@ -218,7 +218,7 @@ Task<Result<std::vector<VolumeEntry>>> Catalog::wait_for_volumes(const std::vect
                                                                  TimePoint deadline) {
   const auto is_busy = [&](const VolumeEntry& volume) { return busy_ids.contains(volume.id); };
   while (true) {
-    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", kUnknownExtentCount, deadline));
+    ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_change("", 0, deadline));
     Result<std::vector<VolumeEntry>> volumes = copy_volume_entries(names);
     if (!volumes.ok() || std::ranges::none_of(*volumes, is_busy)) co_return volumes;
     const auto has_changed = [&, ticket = changed_.get_ticket()] { return changed_.get_ticket() != ticket; };

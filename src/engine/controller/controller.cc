@@ -163,6 +163,8 @@ class Controller::Implementation {
     const std::shared_ptr<ActiveSet> active = active_;
     const auto scope_entry = active->get_context().scope.get_tasks().enter();
     if (requirement == Requirement::kLease) ECVOL_CO_RETURN_IF_ERROR(co_await active->wait_for_lease(deadline));
+    auto result = co_await operation(active);
+    if (!Catalog::is_survey_refusal(result) || !co_await active->get_catalog().wait_for_surveys()) co_return result;
     co_return co_await operation(active);
   }
 
