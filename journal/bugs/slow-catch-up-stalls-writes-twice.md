@@ -11,3 +11,6 @@
 **Cost.** Such a member's catch-up pauses sooner under a heavy load.
 
 **Test.** That one.
+
+**A regression of the first fix.** A new session inherits a lag of `absence_timeout`, which exceeds the shorter limit. So a healthy member with held writes was left out 10 ms after each return, for good.
+Three of 9,000 random runs showed it (77100423 on b32d13c1; 111006636 and 111007334 on 7fa985fe). The shorter limit now applies only once the member has been connected for that long, and those three pass on their commits with that change. It has no directed test.

@@ -19,7 +19,9 @@ BitMask LagMonitor::find_slow_slots(bool is_journal_half_full) {
   BitMask slots;
   for (uint32_t slot = 0; slot < context_.layout.get_slot_count(); ++slot) {
     // The catch-up of a member that is out of sync may have held the destage already, and the others are then idle.
-    const bool is_urgent = is_journal_half_full && sessions_.out_of_sync_members.load().contains(slot);
+    // A new session inherits more than this lag, so it first gets that time for its queued writes.
+    const bool is_urgent = is_journal_half_full && sessions_.out_of_sync_members.load().contains(slot) &&
+                           find_sample(now - context_.timeouts.max_responsive_lag).connected_members.contains(slot);
     const Duration max_lag = is_urgent ? context_.timeouts.max_responsive_lag : context_.timeouts.eviction_lag;
     if (is_slow(slot, now, max_lag) || (is_journal_half_full && is_stalled(slot, now))) slots.insert(slot);
   }
