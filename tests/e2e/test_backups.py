@@ -199,9 +199,8 @@ def test_backup_unit_keeps_the_last_backups_and_continues_after_a_failure(cluste
 def test_volume_that_refuses_a_snapshot_stops_no_other_backup(cluster, vault):
     for name in ("db", "web"):
         cluster.create_volume(name, MIB)
-    # The long names fill most of the volume's list, and the short ones the rest.
-    for letter in "abcdefghijklmnopqrstuvwxyz":
-        cluster.run_admin("snapshot", "create", letter * (128 if letter < "n" else 1), "db", expected_status=None)
+    for index in range(64):
+        cluster.run_admin("snapshot", "create", f"s{index}", "db", expected_status=None)
     reports = run_json(cluster, "snapshot", "backup", "--all", "--to", vault.socket, expected_status=1)
     assert "limit" in reports[0]["error"]["message"] and list(list_states(vault)) == [reports[1]["name"]]
 
