@@ -13,6 +13,7 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A backup takes an empty volume that has its target's name](mutual-backup-overwrites-the-original.md) | `test_job_leaves_an_empty_volume_of_the_same_size` |
 | [A second site gets the partial copy of an abandoned send](abandoned-send-reaches-a-second-site.md) | `test_second_site_gets_no_abandoned_copy` |
 | [A volume refuses writes after two restores](unsent-snapshot-blocks-a-restored-volume.md) | `test_volume_is_writable_after_two_restores` |
+| [A scrub can succeed although a repair has failed](scrub-forgets-failed-repairs.md) | `FailedRepairTest.*` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
 | [A restart during a failed switch of disks leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |
 | [A former disk does not return by itself](former-disk-is-no-part-of-a-quorum.md) | `ReplacedDiskTest.AdoptionAcceptsTheFormerDiskAsOneOfKDisks` |
@@ -31,6 +32,8 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A hung local drive stops a controller that opens it while one of its queue limits is being written](queue-limit-of-a-hung-drive-blocks-the-control-thread.md) | None |
 | [In a wide set such as 28+4, the scrub of a corrupt disk delays requests by up to 30 s](scrub-of-a-wide-set-stalls-tenants.md) | None |
 | [A slow disk's catch-up slows another member's rebuild to its own rate](slow-catch-up-delays-a-rebuild.md) | `DegradedSetTest.SlowCatchUpDoesNotDelayARebuild` |
+| [A rebuild's floor above about a third of a disk's rate is not kept in an overload](high-floor-is-missed-in-an-overload.md) | `OverloadTest.FloorAboveTheShareHolds` |
+| [A read can time out beside sectors that stay unreadable after their repair](read-retries-a-sector-that-stays-unreadable.md) | None |
 | [`bad-block list` and `health` omit an absent member's block that fails](corrupt-parity-hides-a-failing-block.md) | `DegradedSetTest.BlockOfAnAbsentMemberIsReportedIfItsParitiesAreCorrupt` |
 | [Writes to intact blocks fail while hundreds of written rows have damage beyond p](held-rows-fail-writes-to-intact-blocks.md) | `DegradedSetTest.WritesToIntactBlocksOfManyDamagedRowsSucceed` |
 | [The first start after an upgrade from 1.0.0 waits](upgrade-waits-for-replaced-listed-disks.md) | `SetBindingTest.FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced` |

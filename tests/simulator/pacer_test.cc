@@ -4,6 +4,7 @@
 
 #include "engine/rebuild/worker_selector.h"
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -336,6 +337,13 @@ TEST_P(OverloadTest, RebuildWithoutRedundancyKeepsAShare) {
 
 TEST_P(OverloadTest, FloorHolds) {
   EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.15), 0.135);
+}
+
+// The share alone gives about 0.33.
+TEST_P(OverloadTest, FloorAboveTheShareHolds) {
+  expect_known_bug("the rebuild is below its floor", [] {
+    EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.5), 0.45) << "the rebuild is below its floor";
+  });
 }
 
 TEST(PacerTest, ScrubHasNoGuaranteedShare) {
