@@ -53,7 +53,8 @@ def test_holder_is_stored_before_its_handshake_ends(cluster, uri):
 
 def test_outage_admits_only_the_stored_holders_of_a_name(cluster, uri):
     holder, identity_uri = connect_from_host(uri, 0), show_volume(cluster)["uri"]
-    for disk in cluster.disks[:4]:
+    # A controller that reaches only p members soon refuses every connection.
+    for disk in cluster.disks[:3]:
         cluster.run_verb("kill", disk["name"])
     cluster.wait_for_state("unavailable")
     assert "open db@" in run_program("qemu-img", "info", "-f", "raw", uri, expected_status=1).stderr

@@ -169,6 +169,14 @@ Task<> FaultInjector::exercise_mirrors() {
   record_fault("exercise_mirrors");
   co_await add_mirrors();
   workload_.suspend();
+  // A pause holds no rebuild without redundancy, and its end releases mirrors whose blocks the check would count on.
+  co_await wait_until(
+      [this] {
+        const auto is_lost = [](const MemberStatus& member) { return member.state != MemberState::kInSync; };
+        return monitor_.get_active_node() != nullptr &&
+               std::ranges::count_if(monitor_.get_status().members, is_lost) < parity_count_;
+      },
+      "redundancy during the pause");
   // Every disk connects meanwhile, and every complete mirror has its switch.
   co_await sleep_for(2 * options_.absence_timeout);
   co_await wait_until_destaged();
