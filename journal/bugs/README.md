@@ -12,7 +12,11 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [`move_disk` loses the writes of a client that opens the old volume](move-splits-a-shared-volume.md) | `test_old_volume_takes_no_write_after_the_switch`, with libvirt |
 | [A backup takes an empty volume that has its target's name](mutual-backup-overwrites-the-original.md) | `test_job_leaves_an_empty_volume_of_the_same_size` |
 | [A second site gets the partial copy of an abandoned send](abandoned-send-reaches-a-second-site.md) | `test_second_site_gets_no_abandoned_copy` |
+| [A snapshot can expire within its explicit reserve](unreadable-keys-spend-a-reservation.md) | `SnapshotKnownBugTest.UnreadableKeys*` |
 | [A volume refuses writes after two restores](unsent-snapshot-blocks-a-restored-volume.md) | `test_volume_is_writable_after_two_restores` |
+| [A guest's writes fail on a volume with received snapshots](received-snapshots-fail-a-guests-writes.md) | `SnapshotKnownBugTest.VolumeWithReceivedSnapshotsBecomesWritableInAFullSet` |
+| [The first writes after a takeover wait for a scan of the snapshots' newest logs](full-set-delays-writes-after-a-takeover.md) | `SnapshotKnownBugTest.FirstWriteInAFullSetDoesNotWaitForTheLogScan` |
+| [One snapshot's reader can fail the reads of another](snapshot-readers-share-one-memory-limit.md) | `SnapshotKnownBugTest.IndexOfOneReaderFailsNoReadOfAnotherVolume` |
 | [A scrub can succeed although a repair has failed](scrub-forgets-failed-repairs.md) | `FailedRepairTest.*` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
 | [A restart during a failed switch of disks leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |

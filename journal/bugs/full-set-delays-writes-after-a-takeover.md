@@ -1,0 +1,11 @@
+# In a nearly full set, first writes after a takeover wait for the undo logs
+
+**Open. Found by** an independent test by a model.
+
+**Symptom.** With 38 volumes of 10 GiB of changes each in one lane, on disks of 1 ms, the first writes after a takeover took 2.9 and 4.6 s in a full set, and 0.04 s with free space.
+
+**Cause.** A write that precedes the scan of the newest log can save a block twice. `Catalog::start_surveys()` permits that only if the free space covers the newest logs of all volumes with a reservation. Otherwise their writes wait for the scan.
+
+**Attempts.** None. A stored allowance would remove the wait, for two commits of the catalog in each takeover. See [duplicate keys](../snapshot-space.md#duplicate-keys).
+
+**Test.** `SnapshotKnownBugTest.FirstWriteInAFullSetDoesNotWaitForTheLogScan` is an expected failure. It first passes with free space.
