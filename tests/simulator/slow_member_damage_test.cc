@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -72,6 +73,39 @@ TEST_F(SlowMemberDamageTest, MemberIsKeptBesideBlocksThatNoWriteRepairs) {
   write_beside_slow_member(list_neighbor_blocks());
   EXPECT_EQ(set_.get_status().counters.at("evictions"), 0);
   expect_no_loss();
+}
+
+TEST_F(SlowMemberDamageTest, RestartLosesNoWriteToBlocksThatNoWriteRepairs) {
+  expect_known_bug("an acknowledged write is lost", [&] {
+    add_media_errors(/*is_cleared_by_write=*/false);
+    set_.complete_scrub();
+    set_.run_for(1s);
+    set_.restart_controller();
+    set_.wait_for_state(SetState::kHealthy);
+    set_.remove_member(0);
+    delay_home_writes();
+    // Writes of whole rows read no old block, which would find the errors again.
+    for (int round = 0; round < 20; ++round) {
+      set_.require_ok(set_.write_blocks(volume_, 0, 64));
+      set_.run_for(absence_timeout_ / 2);
+    }
+    set_.get_disk(kSlowMember).set_delay_function(nullptr);
+    set_.run_for(40 * absence_timeout_);
+    for (const uint64_t block : damaged_blocks_)
+      EXPECT_EQ(set_.read_blocks(volume_, block), Status()) << "an acknowledged write is lost";
+  });
+}
+
+TEST_F(SlowMemberDamageTest, MemberIsEvictedBesideDefectsInDifferentRows) {
+  expect_known_bug("the slow member is kept", [&] {
+    const std::vector<uint64_t> blocks = list_neighbor_blocks();
+    const uint64_t disk_block = set_.find_home(volume_, 256).disk_block;
+    set_.get_disk(0).add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
+    set_.get_disk(kDamagedMember).add_read_fault(disk_block + 1, 1, {.is_cleared_by_write = false});
+    set_.complete_scrub();
+    write_beside_slow_member(blocks);
+    EXPECT_GT(set_.get_status().counters.at("evictions"), 0) << "the slow member is kept";
+  });
 }
 
 TEST_F(SlowMemberDamageTest, EvictionVerifiesTheRowsOfQueuedWrites) {
