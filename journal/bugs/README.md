@@ -17,8 +17,8 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A guest's writes fail on a volume with received snapshots](received-snapshots-fail-a-guests-writes.md) | `SnapshotKnownBugTest.VolumeWithReceivedSnapshotsBecomesWritableInAFullSet` |
 | [The first writes after a takeover wait for a scan of the snapshots' newest logs](full-set-delays-writes-after-a-takeover.md) | `SnapshotKnownBugTest.FirstWriteInAFullSetDoesNotWaitForTheLogScan` |
 | [One snapshot's reader can fail the reads of another](snapshot-readers-share-one-memory-limit.md) | `SnapshotKnownBugTest.IndexOfOneReaderFailsNoReadOfAnotherVolume` |
-| [After a restart, a slow member can cost acknowledged writes to sectors that stay unreadable](restart-forgets-unreadable-sectors.md) | `SlowMemberDamageTest.RestartLosesNoWriteToBlocksThatNoWriteRepairs` |
-| [`bad-block discard` can give up readable rows of a flapping disk](discard-skips-the-retries-of-a-flapping-disk.md) | `RefusedBlockTest.DiscardKeepsTheReadableRowsOfAFlappingDisk` |
+| [A slow member can cost acknowledged writes to sectors that stay unreadable](restart-forgets-unreadable-sectors.md) | `SlowMemberDamageTest.RestartLosesNoWriteToBlocksThatNoWriteRepairs` |
+| [`bad-block discard` can give up readable rows of an absent or flapping disk](discard-skips-the-retries-of-a-flapping-disk.md) | `RefusedBlockTest.DiscardKeepsTheReadableRowsOfAFlappingDisk` |
 | [A scrub can succeed although a repair has failed](scrub-forgets-failed-repairs.md) | `FailedRepairTest.*` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
 | [A restart during a failed switch of disks leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |
