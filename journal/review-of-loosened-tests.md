@@ -4,6 +4,7 @@ A model that wrote none of the changes read every existing test, checker and cam
 It skipped renames and pure additions. A verdict comes from reading, unless its reason has a result: those are runs of the simulator's tests in the release build. It ran no end-to-end test and no mutation, and changed no test.
 
 Three checks can miss a fault: the floor in an overload, the resumption of a send, and the eviction of a slow disk beside a long zeroing. None of them is a check of data.
+A second model, which wrote none of them either, read the [later changes](#later-changes-for-600) up to 770a20fe, and ran nothing. Three of those are looser, and concern snapshots in a full set and reads from mirrors.
 
 ## Changes for 6.0.0
 
@@ -28,6 +29,24 @@ Three checks can miss a fault: the floor in an overload, the resumption of a sen
 | `ProgressTest.SlowDiskInSync*` | It takes another seed if the slow member has left the sync in the set-up. | Same bounds | The former assertion was a precondition. A slow member that is left out more often would now go unnoticed here. |
 | `SurvivingBlockTest` | A larger journal | As strict | It still requires a long row. |
 | `PastBlockageTest.WriteThatAFlappingOutage*` | Eight writes in place of four | As strict | It shows an open bug, and needed more load to do so. A fix has to pass the harder case. |
+
+## Later changes for 6.0.0
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `UnreadableKeysInAFullSetTest.BlockFirstWrites*` | Replaced by two tests, neither of which rewrites a saved block while its key is unreadable | **Looser** | It required that this rewrite fails, is reported and costs no space. The write is now admitted by design, and [can cost a later write or the snapshot](bugs/unreadable-keys-spend-a-reservation.md), against N13. Only two expected failures cover that. The changelog still says that no snapshot expires within its reserve. |
+| `TakeoversSpendNoExplicitReserve` | Eight extents in place of seven. The volume is overwritten before the set is full, and another one afterwards. Only the first snapshot is asserted to be unexpired. | **Looser** | Duplicates are now added to the reserve, and the test newly checks that across a restart. It no longer shows that the volume's own overwrite fits in a full set after such duplicates, or that no volume is unprotected. A strict form keeps the former case too. |
+| The random runs' check of mirrors | It first waits until fewer than p members are out of sync. | **Less coverage**, for a valid reason | A pause holds no rebuild without redundancy (R9), so the check's list of blocks could become outdated. Its assertions are the same, and the wait fails after 60 s. It no longer begins with p members out of sync, where mirrors matter most. Whether that hides [the open timeout of such a read](bugs/read-retries-a-sector-that-stays-unreadable.md) is not established. |
+| `test_outage_admits_only_the_stored_holders_of_a_name` | Three killed disks of 4+2 in place of four | Same assertions, smaller fault | The set is still unavailable. Two members give no lease (M4), so the former test raced with its end. What a holder gets with only p members is no longer tested here. |
+| Four tests of a reconnection after a rename, in `test_agent.py`, `test_name_holders.py`, `test_name_resolution.py` and `test_fleet.py` | Three require a refusal instead of the renamed volume. The fourth refusal has another text. | New behaviour | `docs/agent.md` states it. The later volume is still not reached, and one test reads the original after it is renamed back. |
+| `test_disk_that_is_added_again_*` | Its expected failure must pass. | Stricter | That refusal fixes it. |
+| `test_volume_that_refuses_a_snapshot_*` | 64 snapshots fill the list, in place of long names. | As strict | Lists are packed now. It still requires the error and the other volume's backup. |
+| `format_reader.py` | It accepts feature bits 3 and 4, and reads packed lists. | New behaviour | Both are in `docs/format.md`. Any other new bit still fails. |
+| `EvictionVerifiesTheRowsOfQueuedWrites`, and its fixture's `add_media_errors` | The blocks are located before the errors are added. | Stricter | The search read the blocks, and so could repair them. |
+| `FullTargetLosesOnlyADueBackup*` | The target also has an older bookmark. | As strict | The expected steps are the same. |
+| The mutations `N13-duplicates`, `N13-fixed-reserve`, `N14-reserve` and `N17-keys` | Other edits | As strict | They follow the code, and keep their faults and their tests' names. |
+| The mutation `N13-unreadable-keys` | It omits the second read of the keys, instead of admitting duplicates. | New behaviour | Its former fault is now the product's behaviour: see the first row. |
+| `SnapshotSpaceRuleTest`, `CloneTrimCancellationTest`, `test_repeated_writes.py` and `test_vm_recipes.py` | A new argument, a reserved vector, type annotations and a split command | As strict | No assertion or workload changed. |
 
 ## Looser checks of 5.0.0 and before
 
