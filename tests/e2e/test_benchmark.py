@@ -43,7 +43,7 @@ def test_run_measures_the_headline_and_removes_its_set(work_directory):
 
 @pytest.mark.parametrize("scenario, expected_metric", [
     ("sata", "capacity_requests_per_second"), ("tls", "tls_rate_ratio"), ("low_rate", "controller_core_count"),
-    ("boot_storm", "read_gb_per_second"), ("snapshots", "snapshot_gb")])
+    ("boot_storm", "read_gb_per_second"), ("snapshots", "snapshot_gb"), ("dominant_volume", "generator_lag_p999_ms")])
 def test_scenario_reports_its_metric_and_leaves_no_file(work_directory, scenario, expected_metric):
     output_directory = work_directory / "output"
     result = run_program(BENCH, "run", *SMALLEST_SET, *SHORT_RUN, "--scenarios", scenario, "--json",
@@ -51,6 +51,18 @@ def test_scenario_reports_its_metric_and_leaves_no_file(work_directory, scenario
                          timeout=RUN_TIMEOUT)
     assert json.loads(result.stdout)["scenarios"][0]["metrics"][expected_metric]["median"] > 0
     assert list(work_directory.iterdir()) == [output_directory]
+
+
+def test_each_run_prints_a_new_seed(work_directory):
+    def list_run_seeds(*arguments):
+        result = run_program(BENCH, "run", *SMALLEST_SET, "--scenarios", "floor", "--distributions", "skewed", "--runs",
+                             "2", "--duration", "0.1s", "--writes-per-second", "1000", "--output-directory",
+                             work_directory / "output", *arguments, timeout=RUN_TIMEOUT)
+        return re.findall(r"floor/skewed seed=(\d+)", result.stderr)
+
+    seeds = list_run_seeds()
+    assert len({*seeds, *list_run_seeds()}) == 4
+    assert list_run_seeds("--seed", seeds[0]) == seeds
 
 
 def test_interrupted_run_removes_its_set(work_directory):

@@ -89,6 +89,10 @@ Measurement LoadSession::finish_load() {
   stop_threads();
   Measurement measurement{.timeline = timeline_};
   measurement.add_request_errors(first_totals_, set_.get_generator().get_totals());
+  if (const LatencyHistogram lag = set_.get_generator().get_schedule_lag(static_cast<uint32_t>(Phase::kFault));
+      lag.get_count() > 0) {
+    measurement.add_detail("generator_lag_p999_ms", to_milliseconds(lag.get_quantile(0.999)));
+  }
   if (const EmulatorCounts counts = set_.read_emulator_counts();
       counts.command_count > first_emulator_counts_.command_count) {
     measurement.add_detail("emulator_late_percent",

@@ -15,6 +15,7 @@ namespace {
 
 // Short, because degraded time without a rebuild would dilute the percentiles.
 constexpr Duration kDegradedDuration = 250ms;
+constexpr double kDominantVolumeFraction = 0.4;
 constexpr double kLargeDiskGigabytes = 7680;
 
 struct RebuildCycles {
@@ -175,6 +176,20 @@ Result<Measurement> measure_traffic_shape(std::vector<Workload> workloads, const
   measurement->promote_metric(kHeadlineMetricName, require_at_least(1.5));
   measurement->promote_metric("write_p99_ratio", require_at_most(2));
   measurement->promote_metric("read_p99_ratio", require_at_most(2));
+  return measurement;
+}
+
+Result<Measurement> measure_dominant_volume(const ScenarioContext& context) {
+  const BenchmarkSetup& setup = context.setup;
+  Workload all_volumes = setup.make_main_load(context.pattern);
+  Workload dominant_volume = all_volumes;
+  all_volumes.requests_per_second *= 1 - kDominantVolumeFraction;
+  dominant_volume.requests_per_second *= kDominantVolumeFraction;
+  dominant_volume.first_volume_index = setup.seed % setup.volume_count;
+  dominant_volume.volume_count = 1;
+  Result<Measurement> measurement =
+      measure_rebuild(*context.set, {all_volumes, dominant_volume}, setup.healthy_duration, setup.cycle_duration);
+  if (measurement.ok()) measurement->promote_metric("p999_ms", require_at_most(5));
   return measurement;
 }
 

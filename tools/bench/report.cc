@@ -163,9 +163,9 @@ std::string format_summary_verdict(const BenchmarkReport& report) {
   }
   if (has_noisy_floor(report)) text += "the latency floor is above 0.5 ms: measure on a quieter machine too\n";
   if (!report.status.ok()) text += fmt::format("error: {:.{}}\n", get_message(report.status), kMaxNoteLength);
-  text += fmt::format("missed_targets={} checked_blocks={} wrong_blocks={} failed_requests={} read_backs={}\n",
+  text += fmt::format("missed_targets={} checked_blocks={} wrong_blocks={} failed_requests={} read_backs={} seed={}\n",
                       report.count_missed_targets(), report.totals.checked_block_count, report.totals.wrong_block_count,
-                      report.totals.failed_request_count, report.read_back_count);
+                      report.totals.failed_request_count, report.read_back_count, report.setup.seed);
   if (const std::optional<double> rate = report.find_rebuild_rate(kUncachedScenarioName)) {
     text += fmt::format("without the checksum cache: {:.2f} GB/s\n", *rate);
   }

@@ -77,8 +77,9 @@ class BenchmarkRunner {
         for (const std::string& distribution :
              scenario.has_distributions ? options_.distributions : std::vector<std::string>{""}) {
           const std::string label = ScenarioResult{std::string(scenario.name), distribution, {}}.get_label();
-          spdlog::info("run {} of {}: {}", run_index + 1, report_.setup.run_count, label);
-          const Status status = run_scenario(scenario, distribution);
+          const uint64_t seed = report_.setup.seed + run_index;
+          spdlog::info("run {} of {}: {} seed={}", run_index + 1, report_.setup.run_count, label, seed);
+          const Status status = run_scenario(scenario, distribution, seed);
           if (!status.ok()) return make_error(status.code(), "{}: {}", label, get_message(status));
         }
       }
@@ -86,12 +87,16 @@ class BenchmarkRunner {
     return {};
   }
 
-  Status run_scenario(const Scenario& scenario, const std::string& distribution) {
-    if (set_) ECVOL_RETURN_IF_ERROR(set_->wait_until_idle());
+  Status run_scenario(const Scenario& scenario, const std::string& distribution, uint64_t seed) {
+    BenchmarkSetup setup = report_.setup;
+    setup.seed = seed;
+    if (set_) {
+      ECVOL_RETURN_IF_ERROR(set_->wait_until_idle());
+      set_->get_generator().set_seed(seed);
+    }
     const AccessPattern pattern = distribution.empty() ? AccessPattern::kUniform : kPatternsByName.at(distribution);
-    Result<Measurement> measurement =
-        scenario.measure({report_.setup, set_.get(), pattern, directory_,
-                          report_.find_rebuild_rate(kHeadlineScenarioName, distribution)});
+    Result<Measurement> measurement = scenario.measure(
+        {setup, set_.get(), pattern, directory_, report_.find_rebuild_rate(kHeadlineScenarioName, distribution)});
     if (!measurement.ok()) return measurement.status();
     report_.add_measurement(scenario.name, distribution, *std::move(measurement));
     if (scenario.set_usage != SetUsage::kShared) return {};

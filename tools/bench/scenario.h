@@ -62,6 +62,7 @@ Result<Measurement> measure_cpu_gaps(const ScenarioContext& context);
 Result<Measurement> measure_loaded_rebuild(const ScenarioContext& context);
 Result<Measurement> measure_idle_rebuild(const ScenarioContext& context);
 Result<Measurement> measure_cursor_writer(const ScenarioContext& context);
+Result<Measurement> measure_dominant_volume(const ScenarioContext& context);
 Result<Measurement> measure_boot_storm(const ScenarioContext& context);
 // `workloads` have the rates of the reference set-up.
 Result<Measurement> measure_traffic_shape(std::vector<Workload> workloads, const ScenarioContext& context);

@@ -49,7 +49,7 @@ struct BenchmarkSetup {
   Duration scenario_duration = 10s;
   Duration absence_duration = 10s;
   uint32_t run_count = 3;
-  uint64_t seed = 1;
+  uint64_t seed = 1;  // Of the first run. Each further run adds one.
   bool skips_read_back = false;
 
   double get_requests_per_second() const { return writes_per_second * 4 / 3; }

@@ -3,6 +3,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "io/event_loop.h"
 #include "tools/bench/interruption.h"
 
@@ -39,7 +41,8 @@ void add_local_drive_options(CLI::App& command, BenchmarkSetup& setup) {
 void add_generator_options(CLI::App& command, BenchmarkSetup& setup) {
   command.add_option("--threads", setup.load_thread_count, "Load generator threads, each on its own CPU [6 of 32]")
       ->check(CLI::Range(1, 64));
-  command.add_option("--seed", setup.seed, "Seed of the arrivals and addresses")->capture_default_str();
+  setup.seed = std::random_device()();
+  command.add_option("--seed", setup.seed, "Seed of the arrivals and addresses; each further run adds one [random]");
 }
 
 void add_main_load_options(CLI::App& command, BenchmarkSetup& setup, std::vector<std::string>& distributions) {
@@ -74,6 +77,7 @@ Status create_output_directory(const std::filesystem::path& output_directory) {
 BenchmarkSetup prepare_process(const BenchmarkSetup& setup) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("ecvol-bench"));
   spdlog::set_pattern("%T %v");
+  spdlog::info("seed={}", setup.seed);
   install_interruption_handler();
   BenchmarkSetup fitted = fit_to_machine(setup, measure_resources(setup.parent_directory));
   ECVOL_CHECK(set_allowed_cpus(fitted.set_cpus).ok());

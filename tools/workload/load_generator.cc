@@ -167,6 +167,10 @@ Status LoadGenerator::read_back_volumes() {
   return implementation_->sweep_volumes({SweepMode::kReadBack});
 }
 
+void LoadGenerator::set_seed(uint64_t seed) {
+  implementation_->seed_source = Random(seed);
+}
+
 Status LoadGenerator::start_load(std::vector<Workload> workloads, uint32_t phase_count) {
   Implementation& state = *implementation_;
   ECVOL_CHECK(!state.is_running && phase_count > 0);
@@ -202,6 +206,12 @@ std::vector<RequestStatistics> LoadGenerator::get_phase_statistics(uint32_t phas
   std::vector<RequestStatistics> statistics(implementation_->volume_sizes.size());
   implementation_->visit_workers([&](LoadWorker& worker) { worker.copy_phase_statistics(phase_index, statistics); });
   return statistics;
+}
+
+LatencyHistogram LoadGenerator::get_schedule_lag(uint32_t phase_index) {
+  LatencyHistogram sum;
+  implementation_->visit_workers([&](const LoadWorker& worker) { sum += worker.get_schedule_lag(phase_index); });
+  return sum;
 }
 
 RequestStatistics LoadGenerator::take_interval_statistics() {

@@ -75,6 +75,8 @@ class LoadGenerator {
   // request failed or a block was wrong. No load may be running.
   Status read_back_volumes();
 
+  // Replaces LoadOptions::seed: the following loads draw what those of a new generator with `seed` would.
+  void set_seed(uint64_t seed);
   // Starts `workloads` in phase 0, and discards the statistics of the previous load.
   Status start_load(std::vector<Workload> workloads, uint32_t phase_count = 1);
   // Returns when no request is outstanding.
@@ -87,6 +89,9 @@ class LoadGenerator {
 
   // By volume index. The copy delays requests, so call it after stop_load().
   std::vector<RequestStatistics> get_phase_statistics(uint32_t phase_index);
+  // How long after their scheduled times the generator's threads processed the open-loop arrivals of a phase. This is
+  // the generator's own part of the latency.
+  LatencyHistogram get_schedule_lag(uint32_t phase_index);
   // The requests that completed since the previous call, those of prefill and read-back included.
   RequestStatistics take_interval_statistics();
   LoadTotals get_totals();

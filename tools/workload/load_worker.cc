@@ -119,6 +119,7 @@ void LoadWorker::prepare_load(std::span<const Workload> workloads, uint32_t phas
     volume->phase_statistics.assign(phase_count, {});
     volume->has_reconnected = false;
   }
+  schedule_lags_.assign(phase_count, {});
   first_write_time_after_reconnect_.reset();
   // Faulting in the buffers of a deep closed loop takes long, and would count as the latency of other requests.
   for (const Workload& workload : workloads) {
@@ -238,6 +239,7 @@ void LoadWorker::process_arrivals(Stream& stream) {
     if (arrival.time > elapsed + (volume == nullptr ? kMaxLookahead : 0s)) break;
     if (volume == nullptr) continue;
     ++count;
+    schedule_lags_[controls_.phase_index.load(std::memory_order_relaxed)].record_latency(elapsed - arrival.time);
     for (uint32_t index = 0; index < stream.source.get_workload().batch_size; ++index) {
       if (queued_count_ == kMaxQueuedCountPerThread) {
         ++totals_.dropped_request_count;

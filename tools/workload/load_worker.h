@@ -56,6 +56,7 @@ class LoadWorker {
 
   void copy_phase_statistics(uint32_t phase_index, std::span<RequestStatistics> statistics) const;
   void move_interval_statistics(RequestStatistics& sum);
+  const LatencyHistogram& get_schedule_lag(uint32_t phase_index) const { return schedule_lags_.at(phase_index); }
   const LoadTotals& get_totals() const { return totals_; }
   std::optional<TimePoint> get_first_write_time_after_reconnect() const { return first_write_time_after_reconnect_; }
 
@@ -111,6 +112,7 @@ class LoadWorker {
   std::array<std::vector<Request*>, 32> free_requests_;  // By the base 2 logarithm of the buffer size.
 
   RequestStatistics interval_statistics_;
+  std::vector<LatencyHistogram> schedule_lags_;  // By phase.
   LoadTotals totals_;
   std::optional<TimePoint> first_write_time_after_reconnect_;
 };
