@@ -112,3 +112,7 @@ Recovery is slow too. In run A, a stall of the host left a queue of 7 s, which t
 | A host that withholds CPUs | Run D keeps 62% of its rate at 1 to 3 withheld CPUs, and its p99 is then 9 times as high. A volume and its home writers are tied to their threads. |
 | The stand-in and spread sets | A rebuilt GB costs [3.4 core-seconds](transport.md), most of it in the kernel's copies |
 | The bed | Its emulator takes 8 of the 26 CPUs, which real drives would leave to the controller |
+
+## Version 6.0.0
+
+Question: have the bug fixes of 6.0.0 changed the time of a whole rebuild at the real size, and where does it go before and after the speed work of that version? Each run needs one machine of 32 CPUs with nothing beside it.
