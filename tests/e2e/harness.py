@@ -29,8 +29,10 @@ def run_program(*command: object, expected_status: int | None = 0,
                 timeout: float = 300) -> subprocess.CompletedProcess[str]:
     """Runs `command` and asserts its exit status, unless `expected_status` is None."""
     result = subprocess.run([str(word) for word in command], capture_output=True, text=True, timeout=timeout)
+    # A summary of failures has only the first line.
     assert expected_status in (None, result.returncode), (
-        f"{result.args} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+        f"{Path(result.args[0]).name} exited with {result.returncode} and stderr={result.stderr[-200:]!r}: "
+        f"{result.args[1:]}\n{result.stdout}{result.stderr}")
     return result
 
 
