@@ -81,12 +81,11 @@ class BackupPlanner {
     return common;
   }
 
-  // Of a target without an owner and without a common copy. An operator may have prepared an empty one.
+  // Of a target without an owner and without a common copy. One without an identity does not exist yet.
   bool is_target_unused() const {
     if (std::ranges::any_of(target_.snapshots, is_copy)) return false;
     if (!target_.sender_identity.empty()) return target_.sender_identity == source_.identity;
-    return target_.is_backup ||
-           (target_.is_empty && target_.snapshots.empty() && target_.size_bytes <= source_.size_bytes);
+    return target_.is_backup || target_.identity.empty();
   }
 
   Status choose_owner() {
@@ -126,7 +125,7 @@ class BackupPlanner {
 
   Status make_other_owner_error() const {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the target volume {0} holds other data than this volume's backups; give each source set its own "
+                      "the target volume {0} was not made for this volume's backups; give each source set its own "
                       "--prefix, or rename it with `ecvol volume rename {0} NEW_NAME`",
                       target_.name);
   }

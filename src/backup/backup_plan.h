@@ -54,11 +54,9 @@ struct PlannedSnapshot {
 struct PlannedVolume {
   std::string name{};
   std::string identity{};
-  bool is_backup = false;         // Only backup jobs have written it.
-  std::string sender_identity{};  // Of the source of an unfinished send, or empty.
-  bool is_empty = true;
+  bool is_backup = false;           // Only backup jobs have written it.
+  std::string sender_identity{};    // Of the source of an unfinished send, or empty.
   bool has_unclaimed_send = false;  // Release 5.0.0 has left it unfinished.
-  uint64_t size_bytes = 0;
   std::optional<BackupOwner> owner{};
   std::vector<PlannedSnapshot> snapshots{};  // Oldest first.
 };

@@ -44,14 +44,11 @@ Result<PlannedVolume> decode_volume(const Result<Json>& response) {
   PlannedVolume volume{.name = document.at("name"),
                        .identity = document.at("identity"),
                        .is_backup = document.at("is_backup"),
-
                        .owner = parse_backup_owner(get_text(document, "backup_owner"))};
   if (!document.contains("snapshots")) return volume;
   const SendVolume send_volume = parse_send_volume(document);
   volume.sender_identity = send_volume.progress.source;
-  volume.is_empty = send_volume.is_empty;
   volume.has_unclaimed_send = send_volume.stage == SendStage::kUnknown;
-  volume.size_bytes = send_volume.size;
   for (const Json& snapshot : document.at("snapshots")) {
     using State = PlannedSnapshot::State;
     const State other_state = snapshot.at("state") == "bookmark" ? State::kBookmark : State::kExpired;
@@ -343,10 +340,12 @@ class BackupRotation {
     send.target_snapshot_name = progress.new_name.empty() ? step.snapshot.name : progress.new_name;
     send.creator = step.owner.creator;
     send.is_backup = true;
-    // The step holds for the owner that it has seen. A new volume gets its owner before its first block.
+    // The step holds for the volume and the owner that it has seen. A new volume gets its owner before its first block.
     send.check_target = [&](const Json& document) -> Status {
       Result<PlannedVolume> volume = decode_volume(document);
       if (!volume.ok() || volume->owner == step.owner) return volume.status();
+      if (volume->identity != target.identity && !volume->is_backup)
+        return make_error(ErrorCode::kFailedPrecondition, "another volume has just got the name {}", volume->name);
       if (volume->owner == target.owner && !volume->is_backup) return {};
       volume->owner = target.owner;
       return store_owner(*volume, step.owner);

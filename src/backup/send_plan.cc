@@ -99,6 +99,7 @@ SendVolume parse_send_volume(const Json& volume) {
                     .is_read_only = volume.at("is_read_only"),
                     .is_received = volume.value("is_received", false),
                     .is_backup = volume.value("is_backup", false),
+                    .is_partial = volume.value("is_partial", false),
                     .stage = parse_send_stage(volume.value("send_stage", "")),
                     .listen_address = volume.at("listen_address")};
   std::ranges::transform(volume.at("snapshots"), std::back_inserter(result.snapshots), parse_snapshot);
@@ -167,7 +168,8 @@ Result<SendPlan> plan_send(const SendVolume& source, const SendVolume& target, c
   const bool is_same_source = target.progress.source == source.identity;
   const bool is_related = request.is_backup || history.retained_entry != nullptr;
   const bool is_half_received = target.stage == SendStage::kCopying || target.stage == SendStage::kVerifying;
-  const bool may_overwrite = request.force || target.is_empty || (request.is_backup && target.is_backup) ||
+  // Only an operator chooses an empty volume as a target. Its zeros may be a client's.
+  const bool may_overwrite = request.force || (request.is_backup ? target.is_backup : target.is_empty) ||
                              (is_half_received && (is_same_source || is_related));
   if (may_overwrite) {
     plan.progress.step = SendStep::kCount;

@@ -66,6 +66,7 @@ struct SendVolume {
   bool is_read_only = false;
   bool is_received = false;  // Only sends have written it since the last one.
   bool is_backup = false;
+  bool is_partial = false;  // An unfinished or abandoned send has left a part of its copy.
   SendStage stage = SendStage::kNone;
   SendProgress progress{};
   std::string listen_address{};

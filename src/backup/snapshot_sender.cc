@@ -392,8 +392,8 @@ class SnapshotSender {
   // Finds a full list of snapshots before the first write. A volume that is not marked yet would be refused for space
   // that it will not need.
   Status check_snapshot_creation() const {
-    if (!plan_.creates_snapshot || plan_.may_omit_snapshot || target_volume_.stage == SendStage::kCopying ||
-        !(target_volume_.is_received || plan_.keeps_reservation))
+    if (!plan_.creates_snapshot || plan_.may_omit_snapshot || target_volume_.is_partial ||
+        target_volume_.stage == SendStage::kCopying || !(target_volume_.is_received || plan_.keeps_reservation))
       return {};
     const Json arguments = {{"name", plan_.replaces_entry ? kPendingSnapshotName : request_.copy_name},
                             {"volumes", target_volume_.identity}};

@@ -100,8 +100,11 @@ std::string format_volume(const Json& volume) {
   if (!volume.at("rollback").is_null())
     rows.push_back({"rollback:", "unfinished, to " + volume.at("rollback").get<std::string>()});
   if (volume.value("is_backup", false)) rows.push_back({"content:", "the backups of another volume"});
-  if (const std::string stage = volume.value("send_stage", "none"); stage != "none")
+  if (const std::string stage = volume.value("send_stage", "none"); stage != "none") {
     rows.push_back({"send:", volume.at("is_partial") ? "unfinished, so the content is a partial copy" : stage});
+  } else if (volume.value("is_partial", false)) {
+    rows.push_back({"send:", "abandoned, so the content may be a partial copy"});
+  }
   for (const Json& identity : volume.at("identities")) {
     rows.push_back(
         {"identity:", identity.at("name").get<std::string>() + (identity.at("is_read_only") ? " (read-only)" : "")});

@@ -78,7 +78,8 @@ Json describe_volume(const AccessPolicy& access, const VolumeInfo& volume) {
                    {"rollback", volume.rollback_name.empty() ? Json() : Json(volume.rollback_name)},
                    {"send_progress", progress == volume.attributes.end() ? Json() : Json(progress->second)},
                    {"send_stage", get_send_stage_name(get_send_stage(volume.attributes))},
-                   {"is_partial", is_partial_copy(volume.attributes, volume.attachments)},
+                   {"is_partial", is_partial_copy(volume.attributes, volume.attachments) ||
+                                      volume.attributes.contains(kAbandonedAttribute)},
                    {"is_received", volume.attributes.contains(kReceivedAttribute)},
                    {"is_backup", is_backup_volume(volume)},
                    {"snapshot_bytes", volume.snapshot_bytes},

@@ -146,7 +146,7 @@ Task<Status> end_send(ExportProvider& provider, SendClaim claim) {
     if (!claim.token.empty()) ECVOL_RETURN_IF_ERROR(check_claim(volume, claim.token));
     if (get_send_stage(volume.attributes) == SendStage::kNone)
       return make_error(ErrorCode::kFailedPrecondition, "volume {} has no unfinished send", volume.name);
-    erase_send_claim(volume.attributes);
+    end_send_claim(volume.attributes, volume.attachments, /*is_sender=*/!claim.token.empty());
     return Status();
   }));
   ECVOL_CO_RETURN_IF_ERROR(co_await controller.release_send_space(claim.volume));

@@ -45,7 +45,7 @@ std::optional<std::string> ExportedVolume::find_writable_connection() const {
 
 bool ExportedVolume::has_send_state() const {
   const std::lock_guard lock(mutex_);
-  return info_.attributes.contains(kReceivedAttribute) || get_send_stage(info_.attributes) != SendStage::kNone;
+  return has_send_attributes(info_.attributes);
 }
 
 Task<Status> ExportedVolume::erase_send_state() {

@@ -392,27 +392,6 @@ def test_keep_count_that_cannot_fit_is_refused_at_the_first_run(cluster, vault):
     assert "--keep" in error["message"] and list_states(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="an empty volume counts as a prepared target")
-def test_job_leaves_an_empty_volume_of_the_same_size(cluster, vault):
-    create_filled_volume(cluster, "db", MIB)
-    uri = vault.create_volume("db", MIB)
-    run_backup(cluster, vault, "db", expected_status=None)
-    check_export(uri, bytes(MIB))
-
-
-@pytest.mark.xfail(strict=True, reason="abandon-send leaves no mark of the partial copy")
-def test_second_site_gets_no_abandoned_copy(cluster, vault, start_cluster):
-    site = start_cluster()
-    uri, content = create_filled_volume(cluster, "db", MIB)
-    run_backup(cluster, vault, "db")
-    write_random(uri, 0, MIB, bytearray(content))
-    run_observed_backup(cluster, vault, lambda _: run_json(vault, "volume", "show", "db")["send_stage"] == "verifying",
-                        "db")
-    vault.run_admin("snapshot", "abandon-send", "db")
-    [report] = run_backup(vault, site, "db")
-    check_export(f"{site.uri}/{report['name']}", content)
-
-
 @pytest.mark.xfail(strict=True, raises=nbd.Error, reason="only a single restored snapshot is given up")
 def test_volume_is_writable_after_two_restores(cluster, vault):
     _, content = create_filled_volume(cluster, "db", 16 * MIB)

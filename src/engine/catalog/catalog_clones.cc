@@ -27,6 +27,7 @@ Task<Status> Catalog::freeze_volume(std::string name) {
     if (std::exchange(destaged_version, version) == version) {
       VolumeEntry volume = (*entry)->volume;
       volume.attributes.emplace(kTemplateAttribute, "");
+      volume.attributes.erase(kAbandonedAttribute);
       ECVOL_CO_RETURN_IF_ERROR(check_entry_size(volume));
       state->refuse_writes();
       co_return co_await change_volume(std::move(volume), 0, deadline);

@@ -264,6 +264,7 @@ Status Catalog::add_pending_snapshots(std::vector<VolumeEntry>& volumes, const s
   for (VolumeEntry& volume : volumes) {
     ECVOL_RETURN_IF_ERROR(check_no_rollback(volume));
     if (is_partial_copy(volume.attributes, volume.attachments)) return make_unfinished_send_error(volume.name);
+    if (is_job_snapshot(snapshot)) ECVOL_RETURN_IF_ERROR(check_not_abandoned(volume.name, volume.attributes));
     SnapshotList& list = volume.snapshots;
     if (list.find_snapshot(name) != nullptr)
       return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists", quote_name(volume.name + "/" + name));

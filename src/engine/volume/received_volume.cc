@@ -8,6 +8,10 @@ namespace {
 
 constexpr std::array kSendStageNames = {"none", "checking", "copying", "verifying", "unknown"};
 
+void erase_send_claim(VolumeAttributes& attributes) {
+  for (const char* key : {kSendTokenAttribute, kSendStageAttribute, kSendProgressAttribute}) attributes.erase(key);
+}
+
 }  // namespace
 
 std::string get_send_token(const VolumeAttributes& attributes) {
@@ -53,19 +57,38 @@ Status make_unfinished_send_error(const std::string& volume_name) {
                     volume_name);
 }
 
+Status check_not_abandoned(const std::string& volume_name, const VolumeAttributes& attributes) {
+  if (!attributes.contains(kAbandonedAttribute)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume {} holds the partial copy of an abandoned send, which is not backed up; repeat the send, "
+                    "roll the volume back, or write to it",
+                    volume_name);
+}
+
 Status make_ended_send_error(const std::string& volume_name) {
   return make_error(ErrorCode::kFailedPrecondition,
                     "another send, a client's write, a rollback or an operator has ended this send to volume {}",
                     volume_name);
 }
 
-void erase_send_claim(VolumeAttributes& attributes) {
-  for (const char* key : {kSendTokenAttribute, kSendStageAttribute, kSendProgressAttribute}) attributes.erase(key);
+void end_send_claim(VolumeAttributes& attributes, const AttachmentList& attachments, bool is_sender) {
+  if (is_sender && get_send_stage(attributes) == SendStage::kVerifying) {
+    attributes.erase(kAbandonedAttribute);
+  } else if (is_closed_by_send(attributes, attachments)) {
+    attributes.emplace(kAbandonedAttribute, "");
+  }
+  erase_send_claim(attributes);
+}
+
+bool has_send_attributes(const VolumeAttributes& attributes) {
+  return attributes.contains(kReceivedAttribute) || attributes.contains(kAbandonedAttribute) ||
+         get_send_stage(attributes) != SendStage::kNone;
 }
 
 void erase_send_attributes(VolumeAttributes& attributes) {
   erase_send_claim(attributes);
   attributes.erase(kReceivedAttribute);
+  attributes.erase(kAbandonedAttribute);
 }
 
 }  // namespace ecvol

@@ -15,6 +15,9 @@ inline constexpr char kReceivedCopyValue[] = "copy";        // By any other `sna
 inline constexpr char kSendTokenAttribute[] = "send_token";
 inline constexpr char kSendStageAttribute[] = "send_stage";
 inline constexpr char kSendProgressAttribute[] = "send";  // Only the sender interprets it.
+// The content is what an abandoned send has left. It ends with a client's write, a rollback, a freeze or a complete
+// send.
+inline constexpr char kAbandonedAttribute[] = "abandoned";
 
 enum class SendStage : uint8_t {
   kNone,
@@ -40,14 +43,19 @@ bool is_partial_copy(const VolumeAttributes& attributes, const AttachmentList& a
 bool is_closed_by_send(const VolumeAttributes& attributes, const AttachmentList& attachments);
 // A refusal with kFailedPrecondition that names the commands which end the send.
 Status make_unfinished_send_error(const std::string& volume_name);
+// Refuses a backup job's snapshot of an abandoned copy with kFailedPrecondition.
+Status check_not_abandoned(const std::string& volume_name, const VolumeAttributes& attributes);
 // For a sender whose token is no longer the stored one.
 Status make_ended_send_error(const std::string& volume_name);
 inline Status check_volume_whole(const VolumeInfo& volume) {
   return is_closed_by_send(volume.attributes, volume.attachments) ? make_unfinished_send_error(volume.name) : Status();
 }
 
-void erase_send_claim(VolumeAttributes& attributes);
-// Also erases kReceivedAttribute, so that the volume is an ordinary one.
+// Erases the claim, and records whether the content is complete. Only a sender that has verified it knows that it is.
+void end_send_claim(VolumeAttributes& attributes, const AttachmentList& attachments, bool is_sender);
+// Whether erase_send_attributes() would change them.
+bool has_send_attributes(const VolumeAttributes& attributes);
+// Makes the volume an ordinary one.
 void erase_send_attributes(VolumeAttributes& attributes);
 
 }  // namespace ecvol

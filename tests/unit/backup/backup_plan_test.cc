@@ -70,6 +70,7 @@ struct Model {
                                   .name = step.snapshot.name,
                                   .creator = step.owner.creator});
     }
+    target.identity = "vault:1";
     target.is_backup = true;
     return true;
   }
@@ -111,7 +112,7 @@ struct Model {
 
   BackupJob job{.label = "backup", .keep_count = 2, .creator = kJobCreator, .source_set_id = kSourceSetId};
   PlannedVolume source{.name = "db", .identity = kSourceIdentity};
-  PlannedVolume target{.name = "db", .identity = "vault:1"};
+  PlannedVolume target{.name = "db"};  // It has no identity until a send creates it.
   uint64_t time = 1000;
   bool is_killed = false;
 };
@@ -202,6 +203,7 @@ TEST(BackupPlanTest, AnotherSetsVolumeOfTheSameNameIsRefused) {
 TEST(BackupPlanTest, UnfinishedSendOfAnotherSourceIsRefused) {
   for (const std::string identity : {kSourceIdentity, "other:2"}) {
     Model model;
+    model.target.identity = "vault:1";
     model.target.sender_identity = identity;
     EXPECT_EQ(model.run_night(), identity == kSourceIdentity);
   }
@@ -250,13 +252,11 @@ TEST(BackupPlanTest, JobOfTheTargetsSetLeavesTheOriginalAndARestoredVolume) {
   }
 }
 
-TEST(BackupPlanTest, OnlyAnEmptyVolumeThatIsNoLargerCountsAsPrepared) {
-  for (const int state : {0, 1, 2}) {
-    Model model;
-    model.target.is_empty = state != 1;
-    model.target.size_bytes = state == 2 ? kLogSize : 0;
-    EXPECT_EQ(model.run_night(), state == 0);
-  }
+TEST(BackupPlanTest, VolumeThatNoSendHasMadeIsRefused) {
+  Model model;
+  EXPECT_TRUE(choose_backup_step(model.job, model.source, std::nullopt, {}).ok());
+  model.target.identity = "vault:1";
+  EXPECT_TRUE(absl::IsFailedPrecondition(choose_backup_step(model.job, model.source, model.target, {}).status()));
 }
 
 TEST(BackupPlanTest, FullListCostsTheOldestOwnBackupButNeverTheLast) {

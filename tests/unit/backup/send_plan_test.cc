@@ -107,8 +107,8 @@ void check_plan(const SendVolume& source, const SendVolume& target, const SendRe
   // S2: the check is skipped only with consent, or for content that is a send's.
   const bool is_written_by_send =
       (is_claimed && target.stage != SendStage::kChecking) || (target.is_backup && request.is_backup);
-  ASSERT_TRUE(progress.step == SendStep::kCheck || request.force || target.is_empty || is_written_by_send ||
-              is_continued);
+  ASSERT_TRUE(progress.step == SendStep::kCheck || request.force || (target.is_empty && !request.is_backup) ||
+              is_written_by_send || is_continued);
   // The content that a check accepts stays readable in one of the two volumes.
   if (plan->reference && !plan->reference->is_ready())
     ASSERT_TRUE(source.find_snapshot(&ListedSnapshot::id, plan->reference->origin)->is_ready());
