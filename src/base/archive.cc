@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/status.h"
+#include "base/vector_state.h"
 
 namespace ecvol {
 namespace {
@@ -18,7 +19,9 @@ static_assert(std::endian::native == std::endian::little,
               "fixed-width on-disk fields are copied as they are in memory");
 
 uint32_t compute_crc32c(Bytes bytes, uint32_t seed) {
-  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~seed);
+  const uint32_t crc = ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~seed);
+  clear_upper_vector_state();
+  return crc;
 }
 
 uint64_t Decoder::decode_integer(uint64_t max_value) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/vector_state.h"
 
 namespace ecvol {
 namespace {
@@ -74,7 +75,9 @@ thread_local ThreadPool thread_pool;
 }  // namespace
 
 bool is_all_zero(Bytes bytes) {
-  return bytes.empty() || isal_zero_detect(const_cast<uint8_t*>(bytes.data()), bytes.size()) == 0;
+  const bool is_zero = bytes.empty() || isal_zero_detect(const_cast<uint8_t*>(bytes.data()), bytes.size()) == 0;
+  clear_upper_vector_state();
+  return is_zero;
 }
 
 AlignedBuffer::AlignedBuffer(size_t size, size_t alignment)

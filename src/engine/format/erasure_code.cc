@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/vector_state.h"
 #include "engine/format/gfni_kernel.h"
 
 namespace ecvol {
@@ -38,6 +39,7 @@ void ErasureCode::compute_positions(size_t length, BitMask sources, const Codewo
   }
   ec_encode_data(static_cast<int>(length), static_cast<int>(data_count_), static_cast<int>(targets.get_count()),
                  tables.isal.data(), source_buffers.data(), target_buffers.data());
+  clear_upper_vector_state();
 }
 
 void ErasureCode::add_to_parity(uint32_t data_position, const uint8_t* data, BitMask parities,
@@ -58,6 +60,7 @@ void ErasureCode::add_to_sums(size_t length, BitMask sources, uint32_t position,
   ec_encode_data_update(static_cast<int>(length), static_cast<int>(data_count_), static_cast<int>(targets.get_count()),
                         static_cast<int>(column), tables.isal.data(), const_cast<uint8_t*>(data),
                         target_buffers.data());
+  clear_upper_vector_state();
 }
 
 ErasureCode::Tables& ErasureCode::get_tables(BitMask sources, BitMask targets) const {

@@ -8,6 +8,7 @@
 
 #include "base/mix_bits.h"
 #include "base/status.h"
+#include "base/vector_state.h"
 
 namespace ecvol {
 
@@ -20,7 +21,9 @@ KeyedHash::KeyedHash(Bytes secret) {
 }
 
 uint64_t KeyedHash::hash_bytes(Bytes bytes) const {
-  return XXH3_64bits_withSecret(bytes.data(), bytes.size(), secret_.data(), secret_.size());
+  const uint64_t hash = XXH3_64bits_withSecret(bytes.data(), bytes.size(), secret_.data(), secret_.size());
+  clear_upper_vector_state();
+  return hash;
 }
 
 uint64_t KeyedHash::hash_and_cache_block(const Block& block) const {
