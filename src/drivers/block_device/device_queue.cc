@@ -83,7 +83,9 @@ void DeviceQueue::delete_if_drained() {
 }
 
 bool DeviceQueue::try_add_command() {
-  if (!(command_count_ == 0 ? device_->begin_access(generation_) : device_->is_current(generation_))) return false;
+  if (!(command_count_ == 0 ? device_->begin_access(generation_, access_counter_index_)
+                            : device_->is_current(generation_)))
+    return false;
   ++command_count_;
   return true;
 }
@@ -180,7 +182,7 @@ void DeviceQueue::finish_ring_command(CommandSlot& slot, int result) {
 void DeviceQueue::end_commands(size_t command_count) {
   ECVOL_CHECK(command_count <= command_count_);
   command_count_ -= command_count;
-  if (command_count != 0 && command_count_ == 0) device_->end_access(generation_);
+  if (command_count != 0 && command_count_ == 0) device_->end_access(generation_, access_counter_index_);
 }
 
 void DeviceQueue::send_to_helper(CommandSlot& slot) {

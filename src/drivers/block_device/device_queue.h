@@ -106,6 +106,7 @@ class DeviceQueue final : private DescriptorWatcher {
   const FileDescriptor socket_;
   const std::shared_ptr<OpenDevice> device_;
   const uint64_t generation_;
+  const size_t access_counter_index_ = device_->assign_access_counter();
   const std::shared_ptr<BufferPool> buffer_pool_;
   Listener* listener_ = nullptr;  // Null once the queue is closed.
   std::vector<CommandSlot> slots_;

@@ -4,6 +4,8 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/buffer.h"
 #include "drivers/block_device/drive_identity.h"
 
@@ -63,8 +65,9 @@ Task<Result<uint64_t>> OpenDevice::replace_reservation(uint64_t key, TimePoint d
   }
   drain_notifier_.notify_all();
   // No connection has `generation` yet, so every counted access belongs to an older one.
-  const bool has_drained =
-      co_await drain_notifier_.wait_until([&] { return access_count_ == 0 || generation_ != generation; }, deadline);
+  const auto is_zero = [](const AccessCounter& counter) { return counter.count == 0; };
+  const bool has_drained = co_await drain_notifier_.wait_until(
+      [&] { return std::ranges::all_of(access_counters_, is_zero) || generation_ != generation; }, deadline);
   const std::lock_guard lock(mutex_);
   if (generation_ != generation) co_return make_error(ErrorCode::kUnavailable, "a later reservation took precedence");
   if (!has_drained) {
@@ -80,16 +83,16 @@ Result<uint64_t> OpenDevice::join_reservation(uint64_t key) {
   return make_error(ErrorCode::kPermissionDenied, "reservation_key={:#x} does not hold the reservation", key);
 }
 
-bool OpenDevice::begin_access(uint64_t generation) {
+bool OpenDevice::begin_access(uint64_t generation, size_t counter_index) {
   // Counted before the test: a concurrent replace_reservation() either waits for the access or makes it fail.
-  ++access_count_;
+  ++access_counters_[counter_index].count;
   if (generation_ == generation) return true;
-  end_access(generation);
+  end_access(generation, counter_index);
   return false;
 }
 
-void OpenDevice::end_access(uint64_t generation) {
-  if (--access_count_ == 0 && generation_ != generation) drain_notifier_.notify_all();
+void OpenDevice::end_access(uint64_t generation, size_t counter_index) {
+  if (--access_counters_[counter_index].count == 0 && generation_ != generation) drain_notifier_.notify_all();
 }
 
 }  // namespace ecvol

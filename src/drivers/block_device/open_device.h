@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <atomic>
 #include <mutex>
 #include <string>
@@ -42,12 +43,18 @@ class OpenDevice {
   Result<uint64_t> join_reservation(uint64_t key);
 
   bool is_current(uint64_t generation) const { return generation_ == generation; }
+  // The `counter_index` for a new connection. Connections rarely share one, so its cache line stays with one thread.
+  size_t assign_access_counter() { return next_counter_index_++ % access_counters_.size(); }
   // Returns false if `generation` was replaced. Otherwise the caller may pass requests to the kernel, and must call
   // end_access() when the kernel has returned all of them.
-  bool begin_access(uint64_t generation);
-  void end_access(uint64_t generation);
+  bool begin_access(uint64_t generation, size_t counter_index);
+  void end_access(uint64_t generation, size_t counter_index);
 
  private:
+  struct alignas(64) AccessCounter {
+    std::atomic<uint64_t> count = 0;
+  };
+
   const FileDescriptor descriptor_;
   const uint64_t size_;
   const DriveIdentity identity_;
@@ -55,8 +62,9 @@ class OpenDevice {
   std::mutex mutex_;  // Guards `key_`, and changes of `generation_`.
   uint64_t key_ = 0;  // Zero until the older generations have drained, so that nothing joins before then.
   std::atomic<uint64_t> generation_ = 0;
-  std::atomic<uint64_t> access_count_ = 0;
+  std::atomic<size_t> next_counter_index_ = 0;
   Notifier drain_notifier_;
+  std::array<AccessCounter, 64> access_counters_;
 };
 
 }  // namespace ecvol
