@@ -236,7 +236,7 @@ void BlockDeviceConnection::start_command(Job& job, CommandSlot& slot, SlotKind 
     std::memset(queue_->get_buffer(slot), 0, length);
   } else if (request.retain_buffers != nullptr) {
     job.cursor.advance(length,
-                       [&](MutableBytes part, uint64_t) { slot.lent_buffers.push_back({part.data(), part.size()}); });
+                       [&](MutableBytes part, uint64_t) { slot.lent_buffers.emplace_back(part.data(), part.size()); });
   } else if (request.operation == DiskOperation::kWrite) {
     job.cursor.advance(length, [&](Bytes part, uint64_t start) {
       std::memcpy(queue_->get_buffer(slot) + start, part.data(), part.size());

@@ -18,8 +18,9 @@ struct MemberIo {
     add_buffer(block.get_bytes());
     blocks.push_back(std::move(block));
   }
+  // Unlike emplace_back(), push_back() would copy a temporary with a load that waits for all earlier stores.
   void add_buffer(MutableBytes bytes) {
-    buffers.push_back({bytes.data(), bytes.size()});
+    buffers.emplace_back(bytes.data(), bytes.size());
     length += bytes.size();
   }
   // Makes the request scattered: the buffer that is added next is for this offset.
@@ -27,7 +28,7 @@ struct MemberIo {
     if (!ranges.empty() && ranges.back().offset + ranges.back().length == range_offset) {
       ranges.back().length += range_length;
     } else {
-      ranges.push_back({range_offset, range_length});
+      ranges.emplace_back(range_offset, range_length);
     }
   }
 
