@@ -124,8 +124,24 @@ Status DaemonThreads::start_threads(const ResourceOptions& options) {
                                  {.name = "foreground", .loop = foreground_loop}, executors_.foreground));
   ECVOL_RETURN_IF_ERROR(add_role(options.destage_thread_count, placement.destage_cpus,
                                  {.name = "destage", .loop = {poll_duration}}, executors_.destage));
-  return add_role(options.rebuild_thread_count, placement.rebuild_cpus,
-                  {.name = "rebuild", .loop = {poll_duration, is_pinned}}, executors_.rebuild);
+  ECVOL_RETURN_IF_ERROR(add_role(options.rebuild_thread_count, placement.rebuild_cpus,
+                                 {.name = "rebuild", .loop = {poll_duration, is_pinned}}, executors_.rebuild));
+  return is_pinned ? start_preemption_monitor(placement) : Status();
+}
+
+Status DaemonThreads::start_preemption_monitor(const ThreadPlacement& placement) {
+  std::vector<PreemptionMonitor::MonitoredLoop> loops;
+  const auto add_loops = [&](const std::vector<Executor*>& executors, const std::vector<int>& cpus, bool is_critical) {
+    for (size_t index = 0; index < cpus.size(); ++index)
+      loops.push_back({executors[index], {cpus[index], is_critical}});
+  };
+  add_loops(executors_.foreground, placement.foreground_cpus, /*is_critical=*/true);
+  add_loops(executors_.destage, placement.destage_cpus, /*is_critical=*/false);
+  add_loops(executors_.rebuild, placement.rebuild_cpus, /*is_critical=*/false);
+  Result<std::unique_ptr<PreemptionMonitor>> monitor = PreemptionMonitor::start(loops);
+  ECVOL_RETURN_IF_ERROR(monitor.status());
+  preemption_monitor_ = *std::move(monitor);
+  return {};
 }
 
 Status DaemonThreads::add_thread(EventLoopThreadOptions options, std::vector<Executor*>& executors) {
@@ -137,6 +153,7 @@ Status DaemonThreads::add_thread(EventLoopThreadOptions options, std::vector<Exe
 }
 
 void DaemonThreads::stop_threads() {
+  preemption_monitor_.reset();
   for (const std::unique_ptr<EventLoopThread>& thread : threads_) thread->stop();
 }
 

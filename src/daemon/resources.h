@@ -8,6 +8,7 @@
 #include "engine/controller/controller.h"
 #include "io/cpu_topology.h"
 #include "io/event_loop.h"
+#include "io/preemption_monitor.h"
 
 namespace ecvol {
 
@@ -17,8 +18,8 @@ struct ResourceOptions {
   uint32_t foreground_thread_count = 1;
   uint32_t destage_thread_count = 1;
   uint32_t rebuild_thread_count = 1;
-  // Gives each thread one CPU, and makes the rebuild threads cooperative. It needs as many CPUs as threads
-  // (journal/cpu-placement.md).
+  // Gives each thread one CPU, which it leaves only while another task has it, and makes the rebuild threads
+  // cooperative. It needs as many CPUs as threads (journal/cpu-placement.md).
   bool pins_threads = false;
   Duration foreground_poll_duration{};
   Duration background_poll_duration{};
@@ -60,8 +61,10 @@ class DaemonThreads {
 
  private:
   Status add_thread(EventLoopThreadOptions options, std::vector<Executor*>& executors);
+  Status start_preemption_monitor(const ThreadPlacement& placement);
 
   std::vector<std::unique_ptr<EventLoopThread>> threads_;
+  std::unique_ptr<PreemptionMonitor> preemption_monitor_;
   ControllerExecutors executors_;
 };
 

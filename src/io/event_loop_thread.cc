@@ -1,4 +1,3 @@
-#include <fmt/ranges.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -9,6 +8,7 @@
 #include <future>
 
 #include "io/event_loop.h"
+#include "io/thread_affinity.h"
 
 namespace ecvol {
 namespace {
@@ -28,16 +28,6 @@ std::thread start_thread_without_signals(Callback body) {
   std::thread thread(std::move(body));
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return thread;
-}
-
-Status set_affinity(pthread_t thread, const std::vector<int>& cpus) {
-  if (cpus.empty()) return {};
-  cpu_set_t mask;
-  CPU_ZERO(&mask);
-  for (const int cpu : cpus) CPU_SET(cpu, &mask);
-  const int error_number = pthread_setaffinity_np(thread, sizeof(mask), &mask);
-  if (error_number == 0) return {};
-  return make_system_error(ErrorCode::kInvalidArgument, error_number, fmt::format("cannot run on CPUs {}", cpus));
 }
 
 // From Linux 6.12 a thread with a short time slice preempts others sooner, and delays them less. Older kernels ignore
@@ -91,7 +81,7 @@ Result<std::unique_ptr<EventLoopThread>> EventLoopThread::start(EventLoopThreadO
   thread->thread_ = std::move(loop_thread);
   const pthread_t handle = thread->thread_.native_handle();
   pthread_setname_np(handle, options.name.substr(0, kMaxThreadNameLength).c_str());
-  ECVOL_RETURN_IF_ERROR(set_affinity(handle, options.cpus));
+  ECVOL_RETURN_IF_ERROR(set_thread_affinity(handle, options.cpus));
   ECVOL_RETURN_IF_ERROR(set_scheduling_policy(handle, options.scheduling_policy));
   return thread;
 }
@@ -103,7 +93,7 @@ void EventLoopThread::stop() {
 }
 
 Status set_allowed_cpus(const std::vector<int>& cpus) {
-  return set_affinity(pthread_self(), cpus);
+  return set_thread_affinity(pthread_self(), cpus);
 }
 
 std::vector<int> get_allowed_cpus() {

@@ -51,7 +51,8 @@ def test_packages_run_a_set_and_document_every_command(work_directory):
     assert run_program("bash", "-c", completion, script_path).stdout == "replace\n"
     assert run_program("bash", "-c", completion.replace("disk repl", "cluster era"), script_path).stdout == "erase\n"
     for name in ("ecvold", "ecvol-diskd"):
-        assert (package_root / f"usr/lib/systemd/system/{name}@.service").is_file()
+        assert "\nSlice=ecvol.slice\n" in (package_root / f"usr/lib/systemd/system/{name}@.service").read_text()
+    assert "\nCPUWeight=" in (package_root / "usr/lib/systemd/system/ecvol.slice").read_text()
     (work_directory / "disks.psk").write_text("pod:00112233445566778899aabbccddeeff\n")
     run_program(package_root / "usr/bin/ecvol-diskd", "--config", package_root / "usr/share/ecvol/diskd.toml",
                 "--disk", "bay1", "--psk-file", work_directory / "disks.psk", "--check-config")
