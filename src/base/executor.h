@@ -1,13 +1,13 @@
 // The engine's only access to threads, time and randomness. The io_uring event loop and the simulator implement it.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/functional/any_invocable.h>
 
 #include <chrono>
 #include <cstdint>
 #include <span>
 #include <utility>
+#include <vector>
 
 namespace ecvol {
 
@@ -16,8 +16,13 @@ using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 struct BootClock;
 using BootTime = std::chrono::time_point<BootClock, Duration>;
 using Callback = absl::AnyInvocable<void()>;
-using TimerId = std::pair<TimePoint, uint64_t>;
 using namespace std::chrono_literals;
+
+// The default value names no timer.
+struct TimerId {
+  uint64_t serial = 0;
+  size_t slot_index = 0;
+};
 
 inline constexpr TimePoint kNoDeadline = TimePoint::max();
 
@@ -63,17 +68,37 @@ inline BootTime get_boot_time() {
   return Executor::get_current().get_boot_time();
 }
 
-// Timers in deadline order, for Executor implementations.
+// Timers in the order of their deadlines, and then of their start, for Executor implementations. Most requests start a
+// timer and cancel it, and neither allocates memory nor moves another timer's callback.
 class TimerQueue {
  public:
   TimerId add_timer(TimePoint deadline, Callback callback);
-  void remove_timer(TimerId timer) { timers_.erase(timer); }
-  TimePoint get_next_deadline() const { return timers_.empty() ? kNoDeadline : timers_.begin()->first.first; }
+  void remove_timer(TimerId timer);
+  TimePoint get_next_deadline() const { return heap_.empty() ? kNoDeadline : heap_.front().deadline; }
   // Removes the earliest timer. The queue must not be empty.
-  Callback pop_timer();
+  Callback pop_timer() { return take_timer(0); }
 
  private:
-  absl::btree_map<TimerId, Callback> timers_;
+  struct HeapEntry {
+    bool precedes(const HeapEntry& other) const {
+      return std::pair(deadline, timer.serial) < std::pair(other.deadline, other.timer.serial);
+    }
+
+    TimePoint deadline;
+    TimerId timer;
+  };
+  struct Slot {
+    Callback callback;
+    size_t heap_index = 0;  // Outdated while the slot is free.
+  };
+
+  Callback take_timer(size_t heap_index);
+  // Stores `entry` in the gap at `heap_index`, after moving that gap to where the entry belongs.
+  void fill_gap(size_t heap_index, HeapEntry entry);
+
+  std::vector<HeapEntry> heap_;
+  std::vector<Slot> slots_;
+  std::vector<size_t> free_slot_indexes_;
   uint64_t next_serial_ = 1;
 };
 
