@@ -9,7 +9,7 @@ bool Notifier::Waiter::await_suspend(std::coroutine_handle<> handle) {
   executor_ = &Executor::get_current();
   {
     const std::lock_guard lock(notifier_.mutex_);
-    if (notifier_.get_ticket() != ticket_) return false;
+    if ((notifier_.state_.fetch_or(kWaiterFlag) & ~kWaiterFlag) != ticket_) return false;
     notifier_.waiters_.push_back(this);
   }
   // A notification from another thread cannot resume the coroutine yet: it posts to this executor.
@@ -33,10 +33,15 @@ void Notifier::Waiter::expire() {
 }
 
 void Notifier::notify_all() {
+  for (uint64_t state = state_.load(); (state & kWaiterFlag) == 0;) {
+    if (state_.compare_exchange_weak(state, state + kNotificationStep)) return;
+  }
   absl::InlinedVector<Waiter*, 2> waiters;
   {
     const std::lock_guard lock(mutex_);
-    notification_count_.fetch_add(1);
+    for (uint64_t state = state_.load();
+         !state_.compare_exchange_weak(state, (state & ~kWaiterFlag) + kNotificationStep);) {
+    }
     waiters.swap(waiters_);
   }
   for (Waiter* waiter : waiters) waiter->executor_->post(waiter->handle_);

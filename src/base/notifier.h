@@ -37,7 +37,7 @@ class Notifier {
   void notify_all();
 
   // Take a ticket before testing a condition; wait() returns at once if there was a notification since.
-  uint64_t get_ticket() const { return notification_count_.load(); }
+  uint64_t get_ticket() const { return state_.load() & ~kWaiterFlag; }
   [[nodiscard]] Waiter wait(uint64_t ticket, TimePoint deadline = kNoDeadline) { return {*this, ticket, deadline}; }
 
   // Returns false if `predicate` is still false at `deadline`.
@@ -52,8 +52,13 @@ class Notifier {
   }
 
  private:
+  // Set while `waiters_` may have an element. It changes only under the mutex, and a notification without it needs
+  // none.
+  static constexpr uint64_t kWaiterFlag = 1;
+  static constexpr uint64_t kNotificationStep = 2;
+
+  std::atomic<uint64_t> state_ = 0;  // The ticket, and kWaiterFlag.
   std::mutex mutex_;
-  std::atomic<uint64_t> notification_count_ = 0;
   absl::InlinedVector<Waiter*, 2> waiters_;
 };
 
