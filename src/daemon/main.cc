@@ -8,11 +8,29 @@
 #endif
 
 #include "admin/disk_arguments.h"
+#include "base/allocation_cache.h"
 #include "daemon/daemon.h"
 #include "daemon/memory_limit.h"
 #include "drivers/system/system_connector.h"
 #include "io/connection_log.h"
 #include "nbd/tls.h"
+
+#ifdef ECVOL_USE_MIMALLOC
+// These are all forms whose results reach the sized `delete`. mimalloc supplies the others, and std::malloc().
+// NOLINTBEGIN(misc-new-delete-overloads)
+void* operator new(size_t size) {
+  return ecvol::allocate_cached(size);
+}
+
+void* operator new(size_t size, const std::nothrow_t& /*tag*/) noexcept {
+  return ecvol::try_allocate_cached(size);
+}
+
+void operator delete(void* memory, size_t size) noexcept {
+  ecvol::free_cached(memory, size);
+}
+// NOLINTEND(misc-new-delete-overloads)
+#endif
 
 namespace ecvol {
 namespace {
