@@ -9,6 +9,10 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-designated-field-initializers -Werror)
 # Without the checkout's path in the objects, every clone shares the entries of the compiler cache.
 add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+# Without it, a prefetch for writing leaves the cache line shared. Processors that lack the instruction ignore it.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  add_compile_options(-mprfchw)
+endif()
 
 include(CTest)
 include(GNUInstallDirs)

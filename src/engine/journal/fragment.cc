@@ -119,18 +119,22 @@ uint64_t FragmentHeader::get_group_block_count() const {
 
 Block encode_fragment_header(const KeyedHash& hash, const FragmentHeader& header, const Uuid& disk_uuid,
                              uint64_t offset) {
-  // A new buffer would be reallocated several times for each fragment.
-  thread_local Encoder encoder;
-  std::vector<uint8_t>& bytes = encoder.get_bytes();
-  bytes.resize(sizeof(HeaderPrefix));
-  encoder(header);
-  ECVOL_CHECK(bytes.size() <= kBlockSize, bytes.size());
-  const Bytes body = Bytes(bytes).subspan(sizeof(HeaderPrefix));
-  const HeaderPrefix prefix{kMagic, compute_header_checksum(hash, body, disk_uuid, offset),
-                            static_cast<uint32_t>(body.size())};
-  std::memcpy(bytes.data(), &prefix, sizeof(prefix));
-  bytes.resize(kBlockSize);
-  return Block::copy_from(bytes.data());
+  // The block is in another core's cache or in none, and getting it takes longer than all else here.
+  Block block = Block::allocate();
+  for (size_t line = 0; line < kBlockSize; line += 64) __builtin_prefetch(block.data() + line, 1);
+  Encoder encoder;
+  FragmentHeader::visit_fields_before_slice(header, encoder);
+  encoder(header.slice.size());
+  const std::vector<uint8_t>& fields = encoder.get_bytes();
+  const size_t body_length = fields.size() + header.slice.size();
+  ECVOL_CHECK(sizeof(HeaderPrefix) + body_length <= kBlockSize, body_length);
+  uint8_t* const body = block.data() + sizeof(HeaderPrefix);
+  uint8_t* const body_end = std::ranges::copy(header.slice, std::ranges::copy(fields, body).out).out;
+  std::fill(body_end, block.data() + kBlockSize, 0);
+  const HeaderPrefix prefix{kMagic, compute_header_checksum(hash, {body, body_end}, disk_uuid, offset),
+                            static_cast<uint32_t>(body_length)};
+  std::memcpy(block.data(), &prefix, sizeof(prefix));
+  return block;
 }
 
 std::optional<FragmentHeader> decode_fragment_header(const KeyedHash& hash, const Block& block, const Uuid& disk_uuid,
@@ -191,13 +195,16 @@ std::vector<Block> decode_fragments(const FragmentHeader& header,
   return blocks;
 }
 
-std::vector<uint8_t> encode_slices(std::span<const Block> remainder, uint32_t width, uint32_t parity_count) {
-  std::vector<uint8_t> slices((width + parity_count) * get_slice_size(remainder.size(), width));
+std::vector<uint8_t> encode_slices(std::span<const Block> remainder, uint32_t width, uint32_t parity_count,
+                                   std::vector<uint8_t> buffer) {
+  const size_t slice_size = get_slice_size(remainder.size(), width);
+  buffer.resize((width + parity_count) * slice_size);
   for (size_t index = 0; index < remainder.size(); ++index)
-    std::memcpy(slices.data() + index * kBlockSize, remainder[index].data(), kBlockSize);
+    std::memcpy(buffer.data() + index * kBlockSize, remainder[index].data(), kBlockSize);
+  std::fill(buffer.data() + remainder.size() * kBlockSize, buffer.data() + width * slice_size, 0);
   const BitMask data = BitMask::make_prefix(width);
-  compute_slices(slices, width, parity_count, data, BitMask::make_prefix(width + parity_count) - data);
-  return slices;
+  compute_slices(buffer, width, parity_count, data, BitMask::make_prefix(width + parity_count) - data);
+  return buffer;
 }
 
 std::vector<Block> decode_slices(const FragmentHeader& header, const std::map<uint32_t, std::vector<uint8_t>>& slices,

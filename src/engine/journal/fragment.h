@@ -80,9 +80,13 @@ struct FragmentHeader {
   // The magic is that of format version 1 or 2, whose CRCs stale bytes can pass. Such a header is never encoded.
   bool has_crcs = false;
 
-  static void visit_fields(auto& self, auto& archive) {
+  static void visit_fields_before_slice(auto& self, auto& archive) {
     archive(self.position, self.term, self.stream, self.group, self.width, self.index, self.payload_checksum,
-            self.records, self.slice);
+            self.records);
+  }
+  static void visit_fields(auto& self, auto& archive) {
+    visit_fields_before_slice(self, archive);
+    archive(self.slice);
   }
   uint64_t get_group_block_count() const;
   uint32_t get_payload_block_count() const {
@@ -111,8 +115,9 @@ std::vector<Block> decode_fragments(const FragmentHeader& header,
 inline size_t get_slice_size(uint64_t block_count, uint32_t width) {
   return round_up(divide_rounding_up(block_count % width * kBlockSize, width), 64);
 }
-// Returns the `width` + `parity_count` slices of `remainder`, one after the other.
-std::vector<uint8_t> encode_slices(std::span<const Block> remainder, uint32_t width, uint32_t parity_count);
+// Returns the `width` + `parity_count` slices of `remainder`, one after the other, in the memory of `buffer`.
+std::vector<uint8_t> encode_slices(std::span<const Block> remainder, uint32_t width, uint32_t parity_count,
+                                   std::vector<uint8_t> buffer = {});
 // `slices` holds `header.width` slices by index.
 std::vector<Block> decode_slices(const FragmentHeader& header, const std::map<uint32_t, std::vector<uint8_t>>& slices,
                                  uint32_t parity_count);

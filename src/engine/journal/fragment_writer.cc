@@ -99,6 +99,7 @@ void FragmentWriter::write_group(RecordHeader record, std::vector<Block> payload
   const uint64_t serial = first_group_ + groups_.size();
   groups_.push_back({.header = {.term = context_.term, .stream = stream_, .group = serial},
                      .blocks = std::move(payload),
+                     .slices = std::move(spare_slices_),
                      .options = options,
                      .on_durable = std::move(on_durable)});
   Group& group = groups_.back();
@@ -173,7 +174,8 @@ void FragmentWriter::encode_group(Group& group) const {
   const uint32_t width = group.header.width;
   const size_t block_count = group.blocks.size();
   if (can_slice(group.header, block_count, width)) {
-    group.slices = encode_slices(std::span(group.blocks).last(block_count % width), width, group.parity_count);
+    group.slices = encode_slices(std::span(group.blocks).last(block_count % width), width, group.parity_count,
+                                 std::move(group.slices));
     group.header.slice.resize(get_slice_size(block_count, width));
     group.blocks.resize(block_count / width * width);
   }
@@ -281,7 +283,10 @@ void FragmentWriter::finish_attempts(uint32_t member) {
 }
 
 void FragmentWriter::remove_durable_groups() {
-  for (; !groups_.empty() && !groups_.front().on_durable; ++first_group_) groups_.pop_front();
+  for (; !groups_.empty() && !groups_.front().on_durable; ++first_group_) {
+    spare_slices_ = std::move(groups_.front().slices);
+    groups_.pop_front();
+  }
 }
 
 }  // namespace ecvol

@@ -42,7 +42,7 @@ class FragmentWriter {
     }
     FragmentHeader header;
     std::vector<Block> blocks;    // The payload, and then the result of encode_fragments().
-    std::vector<uint8_t> slices;  // Empty, or the result of encode_slices().
+    std::vector<uint8_t> slices;  // The result of encode_slices(), if the header has a slice.
     WriteOptions options;
     Callback on_durable;                         // Null once it is called.
     absl::InlinedVector<Fragment, 4> fragments;  // Only the helper uses them and `blocks` until is_encoded is set.
@@ -86,6 +86,7 @@ class FragmentWriter {
   const uint32_t stream_;
   uint64_t first_group_ = 0;  // Of `groups_`.
   std::deque<Group> groups_;
+  std::vector<uint8_t> spare_slices_;  // Of the last removed group, and therefore still in the CPU cache.
   std::vector<AttemptQueue> attempt_queues_;
   uint32_t next_member_;
   Duration refusal_duration_{};  // For which the oldest group has waited for a segment that nothing will free.

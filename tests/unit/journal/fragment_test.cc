@@ -37,6 +37,13 @@ TEST(FragmentTest, TheLargestHeaderFitsTheDocumentedBlock) {
             encode_value(header));
 }
 
+TEST(FragmentTest, AHeaderWithASliceKeepsNoByteOfAReusedBlock) {
+  const FragmentHeader header{.width = 2, .records = {{.block_count = 1}}, .slice = std::vector<uint8_t>(2048, 5)};
+  std::ranges::fill(Block::allocate().get_bytes(), 0xff);
+  const Block block = encode_fragment_header(kHash, header, kDiskUuid, kOffset);
+  EXPECT_TRUE(has_same_content(block, make_header_block(kHash, encode_value(header), kDiskUuid, kOffset)));
+}
+
 TEST(FragmentTest, AHeaderIsValidOnlyUnchangedAndWhereItWasWritten) {
   const FragmentHeader header{.width = 1, .records = {{.descriptor = {1, 2, 3}}}};
   const Block block = encode_fragment_header(kHash, header, kDiskUuid, kOffset);
@@ -142,6 +149,8 @@ RC_GTEST_PROP(FragmentTest, AnyWidthSlicesRestoreTheRemainder, ()) {
                               .records = {{.block_count = static_cast<uint32_t>(width + remainder.size())}},
                               .slice = std::vector<uint8_t>(get_slice_size(remainder.size(), width))};
   const std::vector<uint8_t> bytes = encode_slices(remainder, width, parity_count);
+  const std::vector<uint8_t> used_buffer(generate_below(2 * bytes.size()), 0xff);
+  RC_ASSERT(encode_slices(remainder, width, parity_count, used_buffer) == bytes);
   std::map<uint32_t, std::vector<uint8_t>> slices;
   for (uint32_t index = 0; index < width + parity_count; ++index)
     slices[index].assign(bytes.begin() + index * header.slice.size(),
