@@ -198,6 +198,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     std::shared_ptr<WriteWaiters> waiters;          // Null until a later write waits for this one.
     std::optional<VolumeBlockRange> zeroed_blocks;  // The whole blocks of a zero write that has committed.
     bool is_overwritten = false;                    // A data write overlapped it, and may have committed later.
+    bool is_indexed = false;                        // In `entry_index_`.
     bool is_queued = false;
     bool is_failed = false;
     bool precedes_cut = false;                        // It was queued at the last cut.
@@ -240,7 +241,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Task<Status> write_range(uint64_t offset, uint64_t length, WriteSource source, WriteEntries::iterator position);
   static void notify_waiters(WriteEntry& entry);
   // The last earlier write that `entry` has to wait for, or null.
-  WriteEntry* find_blocking_write(const WriteEntry& entry, bool reads_old_data) const;
+  WriteEntry* find_blocking_write(const WriteEntry& entry, bool reads_old_data);
   Task<Status> wait_for_earlier_writes(WriteEntries::iterator entry, bool reads_old_data, RequestDeadline deadline);
   // Whether a request that waits for a commit, for space or for another such request is blocked (P4).
   bool are_writes_blocked() const;
@@ -264,6 +265,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   void set_failed(WriteEntry& entry, bool is_failed);
   // `position` is the end, or the entry of a trim.
   WriteEntries::iterator insert_entry(WriteEntries::iterator position, VolumeBlockRange blocks, WriteKind kind);
+  // Few writes search `entry_index_`, so only they complete it. The entries that it lacks are the last of `entries_`.
+  void complete_entry_index();
+  void index_entry(WriteEntry& entry);
   void shrink_entry(WriteEntry& entry, VolumeBlockRange blocks);
   void remove_entry(WriteEntries::iterator entry);
 
