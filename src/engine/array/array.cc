@@ -1,5 +1,7 @@
 #include "engine/array/array.h"
 
+#include <numeric>
+
 namespace ecvol {
 namespace {
 
@@ -18,20 +20,57 @@ Task<Block> read_slot_block(Channels& channels, uint32_t slot, SessionId session
 }
 
 // The home writes of one publication or zeroing. The held parts start when all others are flushed (W1).
-struct Array::WriteBatch {
-  WriteBatch(uint64_t batch_id, Callback callback) : id(batch_id), on_settled(std::move(callback)) {}
-  void finish_part() {
+struct Array::WriteBatch final : HomeWriteOwner, std::enable_shared_from_this<WriteBatch> {
+  WriteBatch(Array& owner, uint64_t batch_id, Callback callback)
+      : array(owner), id(batch_id), on_settled(std::move(callback)) {}
+  void record_flush(bool is_omitted) override {
+    if (is_omitted) has_omission = true;
+    array.finish_flush(*this);
+  }
+  void record_settlement() override {
     if (unsettled_count.fetch_sub(1) == 1) on_settled();
   }
+  bool record_hold() override { return on_held && on_held(); }
 
+  Array& array;
   const uint64_t id;
   Callback on_settled;
   std::function<bool()> on_held;
+  std::vector<HomeWrites::Write> writes;  // Of all parts.
   std::vector<HomeWrites> parts;
   std::vector<HomeWrites> held_parts;
   const std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
   std::atomic<size_t> unsettled_count = 1;  // The parts, the log records, and one until all parts are flushed.
   std::atomic<size_t> unflushed_count = 0;  // Among the parts that have started.
+  std::atomic<bool> has_omission = false;
+};
+
+// The copies of one part for the disks of its member. The primary's copy has this owner, and each other one `mirror`.
+struct Array::MirroredWrites final : HomeWriteOwner {
+  // A replay solves the parity from the primaries, and then writes it to the mirrors again (W1).
+  struct MirrorOwner final : HomeWriteOwner {
+    explicit MirrorOwner(MirroredWrites& all_copies) : copies(all_copies) {}
+    void record_flush(bool /*has_omission*/) override { copies.record_flush(/*is_omitted=*/false); }
+    void record_settlement() override { copies.record_settlement(); }
+    bool record_hold() override { return copies.record_hold(); }
+    MirroredWrites& copies;
+  };
+
+  MirroredWrites(HomeWrites original, size_t disk_count)
+      : part(std::move(original)), unflushed_count(disk_count), unsettled_count(disk_count) {}
+  void record_flush(bool is_omitted) override {
+    if (is_omitted) has_omission = true;
+    if (--unflushed_count == 0) part.report_flush(has_omission);
+  }
+  void record_settlement() override {
+    if (--unsettled_count == 0) part.owner->record_settlement();
+  }
+  bool record_hold() override { return part.owner->record_hold(); }
+
+  HomeWrites part;
+  MirrorOwner mirror{*this};
+  std::atomic<size_t> unflushed_count;
+  std::atomic<size_t> unsettled_count;
   std::atomic<bool> has_omission = false;
 };
 
@@ -65,7 +104,7 @@ void Array::start() {
 uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_replayed, Callback on_settled,
                              std::function<bool()> on_held) {
   ECVOL_CHECK(std::ranges::is_sorted(updates, {}, &RowUpdate::row), updates.size());
-  const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
+  const auto batch = std::make_shared<WriteBatch>(*this, ++last_batch_id_, std::move(on_settled));
   batch->on_held = std::move(on_held);
   for (const RowUpdate& update : updates) checksums.prefetch_region(update.row);
   for (const RowUpdate& update : updates) checksums.prefetch_slot(update.row);
@@ -93,7 +132,7 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
 }
 
 uint64_t Array::publish_table_rows(const std::vector<RowUpdate>& updates, Callback on_settled) {
-  const auto batch = std::make_shared<WriteBatch>(++last_batch_id_, std::move(on_settled));
+  const auto batch = std::make_shared<WriteBatch>(*this, ++last_batch_id_, std::move(on_settled));
   // A held write of the table would stop the log and then every lane, and its entries can be computed again.
   for (const RowUpdate& update : updates) validity.clear_defects(update.row);
   publish_blocks(updates, /*is_replayed=*/false, *batch);
@@ -103,66 +142,69 @@ uint64_t Array::publish_table_rows(const std::vector<RowUpdate>& updates, Callba
 
 void Array::publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch) {
   const Layout& layout = context.layout;
-  for (std::vector<HomeWrites>* parts : {&batch.parts, &batch.held_parts}) {
-    parts->resize(layout.get_member_count());
-    for (const uint32_t member : layout.get_all_members()) {
-      (*parts)[member].member = member;
-      (*parts)[member].batch_id = batch.id;
-    }
-  }
-  for (const RowUpdate& update : updates) overlay.prefetch_update(update);
+  const uint32_t member_count = layout.get_member_count();
+  // The held parts follow the others.
+  const auto get_part_index = [&](const RowUpdate& update, uint32_t position) {
+    const bool is_held = position < layout.data_count && !update.witnessed_parities.is_empty();
+    return (is_held ? member_count : 0) + layout.get_member(update.row, position);
+  };
+  // In `batch.writes`. The first loop stores each part's size at the next index.
+  std::array<uint32_t, 2 * kMaxMemberCount + 1> next_indexes{};
   for (const RowUpdate& update : updates) {
     ECVOL_CHECK(
         update.row < layout.get_row_count() && layout.get_parity_positions().contains_all(update.witnessed_parities),
         update.row, update.witnessed_parities.bits);
+    overlay.prefetch_update(update);
+    for (const auto& [position, block] : update.blocks)
+      next_indexes[1 + get_part_index(update, position)] += block ? 1 : 0;
+  }
+  std::partial_sum(next_indexes.begin(), next_indexes.end(), next_indexes.begin());
+  batch.writes.resize(next_indexes.back());
+  batch.parts.reserve(member_count);
+  batch.held_parts.reserve(member_count);
+  for (uint32_t index = 0; index < 2 * member_count; ++index) {
+    const auto writes =
+        std::span(batch.writes).subspan(next_indexes[index], next_indexes[index + 1] - next_indexes[index]);
+    if (writes.empty()) continue;
+    (index < member_count ? batch.parts : batch.held_parts)
+        .push_back({.member = index % member_count, .batch_id = batch.id, .writes = writes});
+  }
+  for (const RowUpdate& update : updates) {
     overlay.publish_row(update, batch.id, is_replayed, batch.progress);
     for (const auto& [position, block] : update.blocks) {
-      const uint32_t member = layout.get_member(update.row, position);
       if (!block) continue;
-      const bool is_held = position < layout.data_count && !update.witnessed_parities.is_empty();
-      auto& writes = (is_held ? batch.held_parts : batch.parts)[member].writes;
-      if (writes.empty()) writes.reserve(3 * updates.size() / layout.get_member_count());
-      writes.push_back(
-          {update.row, block.is_zero_block() ? nullptr : block.data(), overlay.get_version(update.row, position)});
+      batch.writes[next_indexes[get_part_index(update, position)]++] = {
+          update.row, block.is_zero_block() ? nullptr : block.data(), overlay.get_version(update.row, position)};
     }
   }
-  for (std::vector<HomeWrites>* parts : {&batch.parts, &batch.held_parts})
-    std::erase_if(*parts, [](const HomeWrites& part) { return part.writes.empty(); });
 }
 
 void Array::start_batch(const BatchPointer& batch, std::vector<LogRecord> records) {
   if (!records.empty()) {
     ++batch->unsettled_count;
-    checksum_queue.append_records(std::move(records), [batch] { batch->finish_part(); });
+    checksum_queue.append_records(std::move(records), [batch] { batch->record_settlement(); });
   }
   distribute_writes(batch, std::move(batch->parts));
 }
 
 void Array::distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts) {
-  batch->unflushed_count = 1;
-  for (HomeWrites& part : parts) {
-    ++batch->unsettled_count;
-    ++batch->unflushed_count;
-    part.on_flushed = [this, batch](bool has_omission) {
-      if (has_omission) batch->has_omission = true;
-      finish_flush(batch);
-    };
-    part.on_settled = [batch] { batch->finish_part(); };
-    part.on_held = batch->on_held;
-    post_to_disks(std::move(part));
-  }
-  finish_flush(batch);
+  batch->unsettled_count += parts.size();
+  batch->unflushed_count = 1 + parts.size();
+  // The writers change the reference count once they have a part.
+  for (HomeWrites& part : parts) part.owner = batch;
+  for (HomeWrites& part : parts) post_to_disks(std::move(part));
+  finish_flush(*batch);
 }
 
-void Array::finish_flush(const BatchPointer& batch) {
-  if (batch->unflushed_count.fetch_sub(1) != 1) return;
-  if (batch->held_parts.empty()) {
-    batch->progress->is_flushed = true;
-    batch->finish_part();
-  } else if (batch->has_omission) {
-    context.scope.get_tasks().spawn(release_after_checkpoint(batch));
+void Array::finish_flush(WriteBatch& batch) {
+  if (batch.unflushed_count.fetch_sub(1) != 1) return;
+  if (batch.held_parts.empty()) {
+    batch.progress->is_flushed = true;
+    batch.record_settlement();
+  } else if (batch.has_omission) {
+    context.scope.get_tasks().spawn(release_after_checkpoint(batch.shared_from_this()));
   } else {
-    release_data(batch);
+    release_data(batch.shared_from_this());
   }
 }
 
@@ -180,35 +222,16 @@ void Array::release_data(const BatchPointer& batch) {
 void Array::post_to_disks(HomeWrites writes) {
   const absl::InlinedVector<DiskReference, 1> disks = validity.list_disks(writes.member);
   if (disks.size() == 1) return post_writes(disks.front(), std::move(writes));
-  struct Join {
-    absl::AnyInvocable<void(bool has_omission)> on_flushed;  // Null for forwarded writes that were flushed before.
-    Callback on_settled;
-    std::atomic<size_t> unflushed_count;
-    std::atomic<size_t> unsettled_count;
-    std::atomic<bool> has_omission = false;
-  };
-  const auto join =
-      std::make_shared<Join>(std::move(writes.on_flushed), std::move(writes.on_settled), disks.size(), disks.size());
+  const auto copies = std::make_shared<MirroredWrites>(writes, disks.size());
+  writes.is_flush_reported = false;
   for (const DiskReference& disk : disks) {
-    HomeWrites copy{.member = writes.member,
-                    .batch_id = writes.batch_id,
-                    .writes = writes.writes,
-                    .zeroed_rows = writes.zeroed_rows};
-    // A replay solves the parity from the primaries, and then writes it to the mirrors again (W1).
-    copy.on_flushed = [join, is_primary = disk.slot == writes.member](bool has_omission) {
-      if (has_omission && is_primary) join->has_omission = true;
-      if (--join->unflushed_count == 0 && join->on_flushed) join->on_flushed(join->has_omission);
-    };
-    copy.on_settled = [join] {
-      if (--join->unsettled_count == 0) join->on_settled();
-    };
-    copy.on_held = writes.on_held;
-    post_writes(disk, std::move(copy));
+    writes.owner = disk.slot == writes.member ? copies : std::shared_ptr<HomeWriteOwner>(copies, &copies->mirror);
+    post_writes(disk, writes);
   }
 }
 
 void Array::post_writes(DiskReference disk, HomeWrites writes) {
-  writes.generation = disk.generation;
+  writes.disk = disk;
   HomeWriter& writer = *writers_[disk.slot];
   writer.get_executor().post(
       [&writer, writes = std::move(writes), entry = context.scope.get_tasks().enter()]() mutable {
@@ -241,7 +264,7 @@ Task<> Array::zero_rows(std::vector<RowRange> ranges) {
       parts.push_back({.member = member, .zeroed_rows = range});
   }
   const auto is_settled = std::make_shared<std::atomic<bool>>(false);
-  const auto batch = std::make_shared<WriteBatch>(0, [this, is_settled] {
+  const auto batch = std::make_shared<WriteBatch>(*this, 0, [this, is_settled] {
     *is_settled = true;
     zeroed_.notify_all();
   });

@@ -87,12 +87,13 @@ class Array {
 
  private:
   struct WriteBatch;
+  struct MirroredWrites;
   using BatchPointer = std::shared_ptr<WriteBatch>;
 
   void publish_blocks(const std::vector<RowUpdate>& updates, bool is_replayed, WriteBatch& batch);
   void start_batch(const BatchPointer& batch, std::vector<LogRecord> records);
   void distribute_writes(const BatchPointer& batch, std::vector<HomeWrites> parts);
-  void finish_flush(const BatchPointer& batch);
+  void finish_flush(WriteBatch& batch);
   Task<> release_after_checkpoint(BatchPointer batch);
   void release_data(const BatchPointer& batch);
   void post_to_disks(HomeWrites writes);

@@ -1,7 +1,5 @@
 #include "engine/array/home_writer.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -32,10 +30,6 @@ HomeWriter::HomeWriter(Context& context, Sessions& sessions, Validity& validity,
   context.scope.watch(wake_);
 }
 
-void HomeWriter::Item::report_flush() {
-  if (content.on_flushed) std::exchange(content.on_flushed, nullptr)(has_omission);
-}
-
 void HomeWriter::start() {
   context_.scope.get_tasks().spawn_on(get_executor(), write_items());
   context_.scope.get_tasks().spawn_on(get_executor(), settle_items());
@@ -44,7 +38,7 @@ void HomeWriter::start() {
 }
 
 void HomeWriter::enqueue_writes(HomeWrites writes) {
-  if (writes.generation != validity_.get_generation(slot_)) return forward_(std::move(writes));
+  if (writes.disk.generation != validity_.get_generation(slot_)) return forward_(std::move(writes));
   queued_block_count_ += writes.writes.size();
   queued_.push_back({.content = std::move(writes), .start_time = get_time()});
   publish_lag();
@@ -83,28 +77,41 @@ Task<> HomeWriter::write_items() {
 
     // The flush covers the earlier rounds only.
     const size_t flushed_count = is_flush_due ? written_.size() : 0;
-    std::vector<MemberIo> ios = take_round();
+    take_round();
     if (is_flush_due) {
-      ios.push_back({.operation = DiskOperation::kFlush});
+      round_ios_.push_back({.operation = DiskOperation::kFlush});
       flush_time = get_time() + context_.options.checkpoint_interval / 4;
     }
     SlotStatistics& statistics = sessions_.get_statistics(slot_);
-    for (const MemberIo& io : ios) statistics.submitted_home_bytes += io.length;
+    for (const MemberIo& io : round_ios_) statistics.submitted_home_bytes += io.length;
     const TimePoint start_time = get_time();
-    const std::vector<Status> results = co_await channels_.execute_all(slot_, session_id_, std::move(ios));
+    submit_round();
+    if (unanswered_count_ != 0) co_await round_answered_.wait(round_answered_.get_ticket());
     const Duration round_duration = get_time() - start_time;
     round_sizer_.add_round(round_duration);
     statistics.home_write_duration = statistics.home_write_duration.load() + round_duration;
     statistics.answered_home_bytes = statistics.submitted_home_bytes.load();
-    if (flushed_count == 0 || !std::ranges::all_of(results, &Status::ok)) continue;
+    if (flushed_count == 0 || has_round_failed_) continue;
     const uint64_t sequence = checkpointer_.request_checkpoint(Urgency::kNextInterval);
     for (size_t index = 0; index < flushed_count; ++index) {
-      flushed_.push_back(std::move(written_.front()));
+      flushed_.splice(flushed_.end(), written_, written_.begin());
       flushed_.back().settle_sequence = sequence;
-      written_.pop_front();
-      flushed_.back().report_flush();
+      flushed_.back().content.report_flush(flushed_.back().has_omission);
     }
   }
+}
+
+void HomeWriter::submit_round() {
+  unanswered_count_ = round_ios_.size();
+  has_round_failed_ = false;
+  for (MemberIo& io : round_ios_) {
+    channels_.submit(slot_, session_id_, std::move(io), [this](const Status& status, MemberIo& answered_io) {
+      has_round_failed_ |= !status.ok();
+      if (answered_io.operation == DiskOperation::kWrite) answered_write_ = std::move(answered_io);
+      if (--unanswered_count_ == 0) round_answered_.notify_all();
+    });
+  }
+  round_ios_.clear();
 }
 
 Task<> HomeWriter::settle_items() {
@@ -113,19 +120,20 @@ Task<> HomeWriter::settle_items() {
     return !flushed_.empty() && checkpointer_.is_settled(slot_, session_id_, flushed_.front().settle_sequence);
   };
   while (co_await context_.scope.wait_until(confirmed, is_front_settled)) {
-    while (is_front_settled()) settle_item(flushed_, 0);
+    while (is_front_settled()) settle_item(flushed_, flushed_.begin());
   }
 }
 
-void HomeWriter::settle_item(std::deque<Item>& items, size_t index) {
-  Callback on_settled = std::move(items[index].content.on_settled);
-  items.erase(items.begin() + static_cast<ptrdiff_t>(index));
+std::list<HomeWriter::Item>::iterator HomeWriter::settle_item(std::list<Item>& items, std::list<Item>::iterator item) {
+  const std::shared_ptr<HomeWriteOwner> owner = std::move(item->content.owner);
+  item = items.erase(item);
   publish_lag();
-  on_settled();
+  owner->record_settlement();
+  return item;
 }
 
 void HomeWriter::publish_lag() {
-  const std::deque<Item>& items = !flushed_.empty() ? flushed_ : !written_.empty() ? written_ : queued_;
+  const std::list<Item>& items = !flushed_.empty() ? flushed_ : !written_.empty() ? written_ : queued_;
   sessions_.get_statistics(slot_).oldest_unsettled_time = items.empty() ? kNoDeadline : items.front().start_time;
 }
 
@@ -177,10 +185,9 @@ void HomeWriter::restart_items(SessionId session_id) {
   session_id_ = session_id;
   has_reported_hold_ = false;
   round_sizer_.reset();
-  for (std::deque<Item>* items : {&written_, &flushed_}) {
+  for (std::list<Item>* items : {&written_, &flushed_}) {
     context_.counters.repeated_home_writes.add(items->size());
-    queued_.insert(queued_.begin(), std::move_iterator(items->begin()), std::move_iterator(items->end()));
-    items->clear();
+    queued_.splice(queued_.begin(), *items);
   }
   for (Item& item : queued_) {
     item.next_write = 0;
@@ -198,7 +205,7 @@ void HomeWriter::forward_stale_items() {
   if (std::exchange(generation_, generation) == generation) return;
   queued_block_count_ = 0;
   for (Item& item : std::exchange(queued_, {})) {
-    if (item.content.generation != generation) {
+    if (item.content.disk.generation != generation) {
       forward_(std::move(item.content));
     } else {
       queued_block_count_ += item.content.writes.size() - item.next_write;
@@ -262,19 +269,16 @@ void HomeWriter::request_verifications() {
 
 // An item that a damaged row needs stays until its lane has rejournaled the row, which may wait for later items.
 bool HomeWriter::omit_items() {
-  size_t held_count = 0;
   bool is_holding_tail = false;
   request_verifications();
-  while (held_count < queued_.size() && !queued_[held_count].needs_verification) {
-    Item& item = queued_[held_count];
-    if (try_omit(item.content)) {
-      context_.counters.omitted_home_writes.add(item.content.writes.size());
-      item.has_omission = true;
-      item.report_flush();
-      settle_item(queued_, held_count);
-    } else if (is_needed_by_damaged_row(item.content)) {
-      ++held_count;
-      is_holding_tail |= !item.content.on_held || !item.content.on_held();
+  for (auto item = queued_.begin(); item != queued_.end() && !item->needs_verification;) {
+    if (try_omit(item->content)) {
+      context_.counters.omitted_home_writes.add(item->content.writes.size());
+      item->content.report_flush(/*has_omission=*/true);
+      item = settle_item(queued_, item);
+    } else if (is_needed_by_damaged_row(item->content)) {
+      is_holding_tail |= !item->content.owner->record_hold();
+      ++item;
       report_held_write();
     } else {
       break;
@@ -296,21 +300,21 @@ void HomeWriter::report_held_write() {
                       slot_);
 }
 
-std::vector<MemberIo> HomeWriter::take_round() {
+void HomeWriter::take_round() {
   const Layout& layout = context_.layout;
   ECVOL_CHECK(!queued_.empty() || queued_block_count_ == 0, queued_block_count_);
-  std::vector<MemberIo> ios;
   size_t budget = std::max(round_sizer_.get_block_count(queued_block_count_),
                            is_any_writer_lagging_ ? kMinComparedRoundBlockCount : 0);
-  absl::flat_hash_set<uint64_t> rows(budget);
+  round_rows_.clear();
+  round_rows_.reserve(budget);
   while (!queued_.empty() && budget > 0) {
     Item& item = queued_.front();
     const HomeWrites& content = item.content;
     if (content.zeroed_rows.get_count() != 0 && !try_omit(content, content.zeroed_rows)) {
-      if (!ios.empty()) break;
-      ios.push_back({.operation = DiskOperation::kWriteZeroes,
-                     .offset = layout.get_row_offset(content.zeroed_rows.begin),
-                     .length = content.zeroed_rows.get_count() * kBlockSize});
+      if (!round_ios_.empty()) break;
+      round_ios_.push_back({.operation = DiskOperation::kWriteZeroes,
+                            .offset = layout.get_row_offset(content.zeroed_rows.begin),
+                            .length = content.zeroed_rows.get_count() * kBlockSize});
       budget = 0;
     }
     for (const HomeWrites::Write& write : content.writes | std::views::drop(item.next_write) | std::views::take(budget))
@@ -323,34 +327,36 @@ std::vector<MemberIo> HomeWriter::take_round() {
         continue;
       }
       // A forwarded item repeats the blocks of another one.
-      if (!rows.insert(write.row).second) return ios;
-      add_write(ios, write, budget);
+      if (!round_rows_.insert(write.row).second) return;
+      add_write(write);
       --budget;
     }
     if (item.next_write < content.writes.size()) break;
-    written_.push_back(std::move(item));
-    queued_.pop_front();
+    written_.splice(written_.end(), queued_, queued_.begin());
   }
-  return ios;
 }
 
-void HomeWriter::add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write, size_t max_block_count) const {
+void HomeWriter::add_write(const HomeWrites::Write& write) {
   const uint64_t offset = context_.layout.get_row_offset(write.row);
   if (write.data != nullptr) {
-    if (ios.empty() || ios.back().operation != DiskOperation::kWrite) {
-      ios.push_back({.operation = DiskOperation::kWrite, .retain_buffers = retain_blocks});
-      ios.back().buffers.reserve(max_block_count);
-      ios.back().ranges.reserve(max_block_count);
+    if (round_ios_.empty() || round_ios_.back().operation != DiskOperation::kWrite) {
+      MemberIo& io = round_ios_.emplace_back(MemberIo{.operation = DiskOperation::kWrite,
+                                                      .buffers = std::move(answered_write_.buffers),
+                                                      .ranges = std::move(answered_write_.ranges),
+                                                      .retain_buffers = retain_blocks});
+      // InlinedVector::clear() would release the memory.
+      io.buffers.resize(0);
+      io.ranges.resize(0);
     }
-    ios.back().add_range(offset, kBlockSize);
-    ios.back().add_buffer({write.data, kBlockSize});
+    round_ios_.back().add_range(offset, kBlockSize);
+    round_ios_.back().add_buffer({write.data, kBlockSize});
     return;
   }
-  if (ios.empty() || ios.back().operation != DiskOperation::kWriteZeroes ||
-      ios.back().offset + ios.back().length != offset) {
-    ios.push_back({.operation = DiskOperation::kWriteZeroes, .offset = offset});
+  if (round_ios_.empty() || round_ios_.back().operation != DiskOperation::kWriteZeroes ||
+      round_ios_.back().offset + round_ios_.back().length != offset) {
+    round_ios_.push_back({.operation = DiskOperation::kWriteZeroes, .offset = offset});
   }
-  ios.back().length += kBlockSize;
+  round_ios_.back().length += kBlockSize;
 }
 
 }  // namespace ecvol

@@ -1,7 +1,9 @@
 // Writes published blocks to their homes on one disk, and reports when they are settled (J3).
 #pragma once
 
-#include <deque>
+#include <absl/container/flat_hash_set.h>
+
+#include <list>
 #include <memory>
 
 #include "engine/array/overlay.h"
@@ -12,25 +14,36 @@
 
 namespace ecvol {
 
+// Gets the progress of HomeWrites on their writers' executors, and keeps their `writes` and data alive.
+class HomeWriteOwner {
+ public:
+  virtual ~HomeWriteOwner() = default;
+  // These two are called once for each HomeWrites, in this order. The first says that each write is flushed, superseded
+  // or omitted.
+  virtual void record_flush(bool has_omission) = 0;
+  virtual void record_settlement() = 0;
+  // Called repeatedly while a damaged row needs one of the writes (A12). Returns whether the tails still move.
+  virtual bool record_hold() = 0;
+};
+
 // The part of one destage, or of one zeroing, that is for one disk.
 struct HomeWrites {
   struct Write {
     uint64_t row = 0;
-    uint8_t* data = nullptr;  // Valid until on_settled is called or destroyed. Null for zeros.
+    uint8_t* data = nullptr;  // Null for zeros.
     uint32_t version = 0;     // As published.
   };
+  void report_flush(bool has_omission) {
+    if (!std::exchange(is_flush_reported, true)) owner->record_flush(has_omission);
+  }
+
   uint32_t member = 0;
+  bool is_flush_reported = false;
   uint64_t batch_id = 0;
-  std::vector<Write> writes;  // In row order.
-  RowRange zeroed_rows;       // Nobody reads these, so they are not in the overlay.
-  uint64_t generation = 0;    // Of the writer's slot, which identifies the disk.
-  // Both are called once, in this order and on the writer's executor. The first says that each write is flushed,
-  // superseded or omitted.
-  absl::AnyInvocable<void(bool has_omission)> on_flushed;
-  Callback on_settled;
-  // Optional. Called repeatedly while a damaged row needs one of the writes (A12). Returns whether the tails still
-  // move.
-  std::function<bool()> on_held{};
+  std::span<const Write> writes;  // In row order.
+  RowRange zeroed_rows;           // Nobody reads these, so they are not in the overlay.
+  DiskReference disk;
+  std::shared_ptr<HomeWriteOwner> owner;
 };
 
 // Belongs to the executor of its channels. It has one round of writes outstanding and writes only a block's newest
@@ -56,8 +69,6 @@ class HomeWriter {
     bool needs_verification = false;  // See request_verifications().
     VerificationQueue::Tickets tickets{};
     TimePoint verification_deadline = kNoDeadline;  // Set once it is the first item that needs one.
-
-    void report_flush();
   };
 
   Task<> write_items();
@@ -71,14 +82,14 @@ class HomeWriter {
   void update_tail_hold(bool is_holding);
   void report_held_write();
   bool is_current(const HomeWrites& content, const HomeWrites::Write& write) const;
-  bool try_omit(const HomeWrites& content, RowRange rows) {
-    return validity_.try_omit({slot_, content.generation}, rows);
-  }
+  bool try_omit(const HomeWrites& content, RowRange rows) { return validity_.try_omit(content.disk, rows); }
   bool try_omit(const HomeWrites& content);
-  std::vector<MemberIo> take_round();
-  void add_write(std::vector<MemberIo>& ios, const HomeWrites::Write& write, size_t max_block_count) const;
+  void take_round();
+  void add_write(const HomeWrites::Write& write);
+  void submit_round();
   void forward_stale_items();
-  void settle_item(std::deque<Item>& items, size_t index);
+  // Returns the next item.
+  std::list<Item>::iterator settle_item(std::list<Item>& items, std::list<Item>::iterator item);
   void publish_lag();
   Task<> measure_disk_wait();
   bool has_lagging_writer(TimePoint now) const;
@@ -95,11 +106,18 @@ class HomeWriter {
   const std::function<void(HomeWrites)> forward_;
 
   // Items move through these in order. Their progress refers to `session_id_`.
-  std::deque<Item> queued_;
-  std::deque<Item> written_;
-  std::deque<Item> flushed_;
+  std::list<Item> queued_;
+  std::list<Item> written_;
+  std::list<Item> flushed_;
   size_t queued_block_count_ = 0;  // The writes of `queued_` that no round has taken. Valid only with a session.
   RoundSizer round_sizer_{2 * context_.options.checkpoint_interval};
+  // A round has few blocks, so its containers keep their memory for the next one.
+  std::vector<MemberIo> round_ios_;
+  absl::flat_hash_set<uint64_t> round_rows_;
+  MemberIo answered_write_;
+  size_t unanswered_count_ = 0;
+  bool has_round_failed_ = false;
+  Notifier round_answered_;
   SessionId session_id_ = kNoSession;
   std::optional<uint64_t> generation_;  // Of the slot, when forward_stale_items() last examined all of `queued_`.
   bool is_any_writer_lagging_ = false;  // As of the last sample of measure_disk_wait().

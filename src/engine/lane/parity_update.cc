@@ -62,6 +62,8 @@ void modify_parity(const Context& context, RowUpdate& update, RowRead& read, std
     if (position >= context.layout.data_count) continue;
     compute_delta(read.blocks[position].data(), block.data(), delta.data());
     context.code.add_to_parity(position, delta.data(), parities, buffers);
+    // The block's entry needs the hash at its publication, when the block has left the processor's cache.
+    if (block.get_cached_hash() == 0) context.hash.hash_and_cache_block(block);
   }
   if (witnesses == nullptr) return;
   update.witnessed_parities = parities;
