@@ -107,7 +107,6 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
   const auto batch = std::make_shared<WriteBatch>(*this, ++last_batch_id_, std::move(on_settled));
   batch->on_held = std::move(on_held);
   for (const RowUpdate& update : updates) checksums.prefetch_region(update.row);
-  for (const RowUpdate& update : updates) checksums.prefetch_slot(update.row);
   for (const RowUpdate& update : updates) {
     if (!update.blocks.empty())
       checksums.prefetch_entry({update.row, update.blocks[0].position}, /*is_for_change=*/true);

@@ -173,16 +173,17 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   }
 
   void prefetch_rows() {
+    if (!rows_.empty()) rows_.front().prefetch_blocks(layout_.get_data_positions());
     for (const RowRead& row : rows_) {
       if (!row.is_successful) array_.prefetch_row(row.row);
     }
-    if (rows_.size() == 1) return;
+    if (round_ > 1) prefetch_entries();
+  }
+
+  void prefetch_entries() const {
     for (const RowRead& row : rows_) {
-      if (!row.is_successful) array_.checksums.prefetch_slot(row.row);
-    }
-    for (const RowRead& row : rows_) {
-      if (!row.is_successful && !row.present.is_empty())
-        array_.checksums.prefetch_entry({row.row, *row.present.begin()}, /*is_for_change=*/false);
+      if (!row.is_successful && !row.first_choice.is_empty())
+        array_.checksums.prefetch_entry({row.row, *row.first_choice.begin()}, /*is_for_change=*/false);
     }
   }
 
@@ -430,7 +431,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     if (run.targets.size() == 2) run.reserve(std::min(rows_.size(), kMaxMergedBlockCount));
     run.io.add_range(layout_.get_row_offset(row.row), kBlockSize);
     run.io.add_block(Block::allocate());
-    run.targets.push_back({row_index, row.versions[position]});
+    run.targets.emplace_back(row_index, row.versions[position]);
     row.pending.insert(position);
   }
 

@@ -30,6 +30,7 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   region_block_count_ = geometry_.get_region_block_count(layout_);
   regions_ = std::vector<Region>(geometry_.get_region_count(layout_));
   shards_ = std::vector<Shard>(std::min<uint64_t>(regions_.size(), kMaxShardCount));
+  first_slots_ = std::vector<std::atomic<const CacheSlot*>>(shards_.size());
   shard_slot_count_ = std::min(divide_rounding_up(regions_.size(), shards_.size()) * region_block_count_,
                                cache_size_ / (kBlockSize + sizeof(CacheSlot)) / shards_.size());
   section_region_count_ = geometry_.get_section_region_count(layout_);
@@ -94,12 +95,25 @@ void ChecksumTable::insert_loaded_entries(Region& region) {
     region.changes.add_older_entry(index, entry);
 }
 
+size_t ChecksumTable::get_slot_index(uint64_t block_index) const {
+  const uint64_t region = block_index / region_block_count_;
+  return (region / shards_.size() * region_block_count_ + block_index % region_block_count_) % shard_slot_count_;
+}
+
+const ChecksumTable::CacheSlot* ChecksumTable::find_existing_slot(uint64_t block_index) const {
+  const CacheSlot* const first_slot = first_slots_[block_index / region_block_count_ % shards_.size()].load();
+  return first_slot != nullptr ? first_slot + get_slot_index(block_index) : nullptr;
+}
+
 ChecksumTable::CacheSlot* ChecksumTable::find_slot(uint64_t block_index) {
   if (shard_slot_count_ == 0) return nullptr;
-  const uint64_t region = block_index / region_block_count_;
-  std::vector<CacheSlot>& slots = get_shard(region).slots;
-  if (slots.empty()) slots.resize(shard_slot_count_);
-  return &slots[(region / shards_.size() * region_block_count_ + block_index % region_block_count_) % slots.size()];
+  const uint64_t shard_index = block_index / region_block_count_ % shards_.size();
+  std::vector<CacheSlot>& slots = shards_[shard_index].slots;
+  if (slots.empty()) {
+    slots = std::vector<CacheSlot>(shard_slot_count_);
+    first_slots_[shard_index] = slots.data();
+  }
+  return &slots[get_slot_index(block_index)];
 }
 
 bool ChecksumTable::CacheSlot::record_miss(uint64_t index) {
@@ -117,8 +131,9 @@ bool ChecksumTable::should_fill_slot(CacheSlot& slot, uint64_t block_index) cons
 
 void ChecksumTable::fill_slot(CacheSlot& slot, uint64_t block_index, const Block& stored) {
   if (!slot.block) ++cached_block_count_;
-  slot.block_index = block_index;
+  slot.block_index.store(block_index, std::memory_order_relaxed);
   slot.block = Block::copy_from(stored.data());
+  slot.first_entry.store(slot.get_entries().data(), std::memory_order_relaxed);
   const Region& region = regions_[block_index / region_block_count_];
   const uint32_t first_index = get_index({block_index * geometry_.block_row_count, 0});
   const std::array parts = {slot.get_entries().first(geometry_.block_row_count * layout_.data_count)};
@@ -248,25 +263,21 @@ void ChecksumTable::prefetch_region(uint64_t row) const {
   __builtin_prefetch(&get_shard(region), 1);
   __builtin_prefetch(&regions_[region].write_version);
   __builtin_prefetch(&regions_[region].frozen_changes);
-  if (!table_row) regions_[region].changes.prefetch_map(get_index({row, 0}));
+  if (table_row) return;
+  regions_[region].changes.prefetch_map(get_index({row, 0}));
+  if (const CacheSlot* const slot = find_existing_slot(row / geometry_.block_row_count)) __builtin_prefetch(slot, 1);
 }
 
-void ChecksumTable::prefetch_slot(uint64_t row) {
-  if (!exists() || shard_slot_count_ == 0 || get_geometry().find_table_row(layout_, row)) return;
-  const std::lock_guard lock(get_shard(row / region_span_).mutex);
-  __builtin_prefetch(find_slot(row / geometry_.block_row_count), 1);
-}
-
-void ChecksumTable::prefetch_entry(BlockLocation location, bool is_for_change) {
+void ChecksumTable::prefetch_entry(BlockLocation location, bool is_for_change) const {
   if (!exists() || location.position >= layout_.data_count || get_geometry().find_table_row(layout_, location.row))
     return;
-  const uint64_t region = location.row / region_span_;
-  const std::lock_guard lock(get_shard(region).mutex);
   const uint64_t block_index = location.row / geometry_.block_row_count;
-  const CacheSlot* const slot = find_slot(block_index);
-  const bool is_cached = slot != nullptr && slot->block_index == block_index;
-  if (is_cached) __builtin_prefetch(&slot->get_entries()[get_entry_index(location)]);
-  if (!is_cached || is_for_change) regions_[region].changes.prefetch_entry(get_index(location));
+  const CacheSlot* const slot = find_existing_slot(block_index);
+  const uint32_t* const first_entry =
+      slot != nullptr && slot->block_index == block_index ? slot->first_entry.load() : nullptr;
+  if (first_entry != nullptr) __builtin_prefetch(first_entry + get_entry_index(location));
+  if (first_entry == nullptr || is_for_change)
+    regions_[location.row / region_span_].changes.prefetch_entry(get_index(location));
 }
 
 void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records) {

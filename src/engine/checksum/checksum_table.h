@@ -54,10 +54,10 @@ class ChecksumTable {
   uint32_t compute_entry(BlockLocation location, const uint8_t* block) const {
     return ecvol::compute_entry(hash_, layout_.get_address(location), block);
   }
-  // A lookup has three dependent cache misses. So a batch calls each of these for all its rows before the next one.
+  // A lookup has two dependent cache misses. So a batch calls the first for all its rows, and then the second. They
+  // take no lock, because that would wait for the previous prefetch.
   void prefetch_region(uint64_t row) const;
-  void prefetch_slot(uint64_t row);
-  void prefetch_entry(BlockLocation location, bool is_for_change);
+  void prefetch_entry(BlockLocation location, bool is_for_change) const;
   // Whether another thread holds the lock that a lookup of the row's entries takes.
   bool is_row_locked(uint64_t row) const { return exists() && get_shard(row / region_span_).mutex.is_locked(); }
   // The caller holds the rows.
@@ -179,13 +179,15 @@ class ChecksumTable {
     WriteVersion write_version;
     BitMask used_rows;  // Bit 0 is the row itself, and the following ones are its replica rows.
   };
-  struct CacheSlot {
+  struct alignas(32) CacheSlot {
     // Whether the block `index` is needed repeatedly. Replacing a block costs more than a lookup and gains nothing
     // under a uniform load, so it takes several misses without any other use of the slot between them.
     bool record_miss(uint64_t index);
     std::span<uint32_t> get_entries() const { return get_table_entries(block); }
 
-    uint64_t block_index = UINT64_MAX;
+    // These two are also read without the lock, for prefetches.
+    std::atomic<uint64_t> block_index = UINT64_MAX;
+    std::atomic<const uint32_t*> first_entry = nullptr;
     uint32_t missed_index = 0;  // Its low bits.
     uint32_t miss_count = 0;
     Block block;  // With all changes.
@@ -223,6 +225,9 @@ class ChecksumTable {
                                                            size_t max_count) const;
   void load_record(const LogRecord& record, uint64_t region_index);
   static void insert_loaded_entries(Region& region);
+  size_t get_slot_index(uint64_t block_index) const;
+  // Needs no lock. Null until the shard's first find_slot().
+  const CacheSlot* find_existing_slot(uint64_t block_index) const;
   // Null without a cache. The shard's mutex is held for these three.
   CacheSlot* find_slot(uint64_t block_index);
   bool should_fill_slot(CacheSlot& slot, uint64_t block_index) const;
@@ -252,6 +257,7 @@ class ChecksumTable {
   std::atomic<bool> is_loading_ = true;
   std::vector<Region> regions_;
   mutable std::vector<Shard> shards_;
+  std::vector<std::atomic<const CacheSlot*>> first_slots_;  // By shard. Unlike the shards, it stays in every cache.
   std::atomic<uint64_t> cached_block_count_ = 0;
   std::atomic<uint64_t> unconverted_row_count_ = 0;
 

@@ -11,13 +11,12 @@ bool RegionChanges::is_cleared(uint32_t index) const {
 
 size_t RegionChanges::count_entries() const {
   size_t count = 0;
-  for (const EntryMap& map : maps_) count += map.size();
+  for (const EntryMap& map : maps_) count += map.get_size();
   return count;
 }
 
 std::optional<uint32_t> RegionChanges::find_entry(uint32_t index) const {
-  const EntryMap& map = get_map(index);
-  if (const auto entry = map.find(index); entry != map.end()) return entry->second;
+  if (const std::optional<uint32_t> entry = get_map(index).find_entry(index)) return entry;
   return is_cleared(index) ? std::optional(0U) : std::nullopt;
 }
 
@@ -25,7 +24,7 @@ std::optional<std::vector<uint32_t>> RegionChanges::list_indexes(size_t max_coun
   if (count_entries() > max_count) return std::nullopt;
   std::vector<uint32_t> indexes;
   for (const EntryMap& map : maps_) {
-    for (const auto& [index, entry] : map) {
+    for (const auto& [index, entry] : map.list_slots()) {
       if (!is_cleared(index)) indexes.push_back(index);
     }
   }
@@ -33,7 +32,6 @@ std::optional<std::vector<uint32_t>> RegionChanges::list_indexes(size_t max_coun
     if (indexes.size() + (range.end - range.begin) > max_count) return std::nullopt;
     for (uint32_t index = range.begin; index < range.end; ++index) indexes.push_back(index);
   }
-  // The order of a hash table differs between runs.
   std::ranges::sort(indexes);
   return indexes;
 }
@@ -58,30 +56,35 @@ void RegionChanges::apply_to(uint32_t first_index, std::span<const std::span<uin
   const uint32_t last_group = std::min((first_index + entry_count - 1) / kGroupSize, first_group + kMapCount - 1);
   for (uint32_t group = first_group; group <= last_group; ++group) {
     const EntryMap& map = maps_[group % kMapCount];
-    if (map.size() < size_t{4} * entry_count) {
-      for (const auto& [index, entry] : map) {
+    if (map.get_size() < size_t{4} * entry_count) {
+      for (const auto& [index, entry] : map.list_slots()) {
         if (index - first_index < entry_count) get_entry(index - first_index) = entry;
       }
       continue;
     }
     for (uint32_t offset = 0; offset < entry_count; ++offset) {
-      if (const auto entry = map.find(first_index + offset); entry != map.end()) get_entry(offset) = entry->second;
+      if (const std::optional<uint32_t> entry = map.find_entry(first_index + offset)) get_entry(offset) = *entry;
     }
   }
 }
 
 void RegionChanges::clear_range(uint32_t begin, uint32_t end) {
   if (count_entries() < end - begin) {
-    for (EntryMap& map : maps_)
-      absl::erase_if(map, [&](const auto& entry) { return entry.first >= begin && entry.first < end; });
+    std::vector<uint32_t> indexes;
+    for (const EntryMap& map : maps_) {
+      for (const auto& [index, entry] : map.list_slots()) {
+        if (index >= begin && index < end) indexes.push_back(index);
+      }
+    }
+    for (const uint32_t index : indexes) get_map(index).erase_entry(index);
   } else {
-    for (uint32_t index = begin; index < end; ++index) get_map(index).erase(index);
+    for (uint32_t index = begin; index < end; ++index) get_map(index).erase_entry(index);
   }
   add_older_cleared_range(begin, end);
 }
 
 void RegionChanges::add_older_entry(uint32_t index, uint32_t entry) {
-  if (!is_cleared(index)) get_map(index).try_emplace(index, entry);
+  if (!find_entry(index)) set_entry(index, entry);
 }
 
 void RegionChanges::add_older_cleared_range(uint32_t begin, uint32_t end) {
@@ -96,7 +99,7 @@ void RegionChanges::add_older_cleared_range(uint32_t begin, uint32_t end) {
 
 void RegionChanges::add_older_changes(const RegionChanges& older) {
   for (const EntryMap& map : older.maps_) {
-    for (const auto& [index, entry] : map) add_older_entry(index, entry);
+    for (const auto& [index, entry] : map.list_slots()) add_older_entry(index, entry);
   }
   for (const IndexRange& range : older.cleared_ranges_) add_older_cleared_range(range.begin, range.end);
 }

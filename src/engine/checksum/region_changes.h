@@ -1,12 +1,12 @@
 // The changes of one region of the checksum table that its current copy does not have.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <optional>
 #include <span>
 #include <vector>
+
+#include "engine/checksum/entry_map.h"
 
 namespace ecvol {
 
@@ -15,12 +15,9 @@ class RegionChanges {
  public:
   bool has_cleared_ranges() const { return !cleared_ranges_.empty(); }
   size_t count_entries() const;
-  // The first needs no lock. The second reads what the first loads.
-  void prefetch_map(uint32_t index) const {
-    __builtin_prefetch(&get_map(index));
-    __builtin_prefetch(reinterpret_cast<const char*>(&get_map(index) + 1) - 1);
-  }
-  void prefetch_entry(uint32_t index) const { get_map(index).prefetch(index); }
+  // These two need no lock. The second reads what the first loads.
+  void prefetch_map(uint32_t index) const { __builtin_prefetch(&get_map(index)); }
+  void prefetch_entry(uint32_t index) const { get_map(index).prefetch_index(index); }
   std::optional<uint32_t> find_entry(uint32_t index) const;
   // The changed indexes in ascending order, including the cleared ones, if there are at most `max_count`.
   std::optional<std::vector<uint32_t>> list_indexes(size_t max_count) const;
@@ -29,7 +26,7 @@ class RegionChanges {
   // Applies the changes to the entries from `first_index` on, which are divided into `parts` of equal size.
   void apply_to(uint32_t first_index, std::span<const std::span<uint32_t>> parts) const;
 
-  void set_entry(uint32_t index, uint32_t entry) { get_map(index)[index] = entry; }
+  void set_entry(uint32_t index, uint32_t entry) { get_map(index).set_entry(index, entry); }
   void clear_range(uint32_t begin, uint32_t end);
   // These three add changes that are older than all others.
   void add_older_entry(uint32_t index, uint32_t entry);
@@ -44,7 +41,6 @@ class RegionChanges {
     uint32_t end = 0;
   };
 
-  using EntryMap = absl::flat_hash_map<uint32_t, uint32_t>;
   // Groups of consecutive indexes take the maps in turn, so the changes of one table block are in at most two.
   static constexpr uint32_t kGroupSize = 4096;
   static constexpr uint32_t kMapCount = 8;
