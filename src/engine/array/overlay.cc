@@ -7,12 +7,6 @@
 namespace ecvol {
 namespace {
 
-constexpr uint64_t kMaxBucketCount = uint64_t{1} << 17;
-
-uint32_t get_filter_bit(uint64_t row) {
-  return uint32_t{1} << (row / kMaxBucketCount % 32);
-}
-
 template <typename Entries>
 auto find_position(Entries& entries, uint32_t position) {
   return std::ranges::find_if(entries, [&](const auto& entry) { return entry.content.position == position; });

@@ -136,7 +136,11 @@ class Overlay {
     std::array<std::atomic<uint32_t>, 12> versions{};
   };
 
-  Bucket& get_bucket(uint64_t row) const { return buckets_[row & (buckets_.size() - 1)]; }
+  static constexpr uint64_t kMaxBucketCount = uint64_t{1} << 17;
+
+  static uint32_t get_filter_bit(uint64_t row) { return uint32_t{1} << (row / kMaxBucketCount % 32); }
+  // The high bits spread the rows of writes that are aligned to a power of two.
+  Bucket& get_bucket(uint64_t row) const { return buckets_[(row + row / kMaxBucketCount) & (buckets_.size() - 1)]; }
 
   const Layout& layout_;
   Validity& validity_;
