@@ -317,6 +317,7 @@ bool Array::report_corruption(const RowSnapshot& source, uint32_t position, std:
 
 BitMask Array::get_marked_positions(uint64_t row, BitMask positions, RowMark mark) const {
   BitMask marked;
+  if (!validity.has_marked_member(mark)) return marked;
   for (const uint32_t position : positions) {
     if (validity.has_mark(context.layout.get_member(row, position), mark, row)) marked.insert(position);
   }

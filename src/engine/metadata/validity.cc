@@ -468,6 +468,8 @@ void Validity::repeat_mark(uint32_t slot, RowMark mark, uint64_t row) {
 
 void Validity::update_summary(uint32_t slot) {
   if (slot >= layout_.get_member_count()) return;
+  for (size_t index = 0; index < kRowMarkCount; ++index)
+    assign_bit(marked_members_[index], slot, count_marks(slot, static_cast<RowMark>(index)) != 0);
   assign_bit(partly_invalid_members_, slot,
              get_cursor(slot) < layout_.get_row_count() ||
                  std::ranges::any_of(kInvalidMarks, [&](RowMark mark) { return count_marks(slot, mark) != 0; }));

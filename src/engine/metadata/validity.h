@@ -95,6 +95,8 @@ class Validity {
     return ((slots & layout_.get_all_members()) - get_invalid_members(row)) | get_mirrored_members(row, slots);
   }
   bool has_mark(uint32_t slot, RowMark mark, uint64_t row) const { return get_mark_set(slot, mark).rows.contains(row); }
+  // Whether any primary has `mark` in any row.
+  bool has_marked_member(RowMark mark) const { return marked_members_[to_index(mark)].load() != 0; }
   uint64_t count_marks(uint32_t slot, RowMark mark) const { return get_mark_set(slot, mark).rows.get_count(); }
   uint64_t count_marks(uint32_t slot, RowMark mark, RowRange range) const;
   uint64_t count_bad_blocks() const;
@@ -237,6 +239,7 @@ class Validity {
   std::deque<DefectList> defect_lists_;
   std::vector<SlotValidity> slots_;
   std::atomic<uint64_t> partly_invalid_members_ = 0;
+  std::array<std::atomic<uint64_t>, kRowMarkCount> marked_members_{};  // By mark.
   std::atomic<uint64_t> distrusted_members_ = 0;
   std::atomic<uint64_t> mirror_slots_ = 0;  // Of all members.
   bool has_omitted_marks_ = false;
