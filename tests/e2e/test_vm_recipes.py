@@ -318,12 +318,28 @@ def test_image_with_an_internal_snapshot_does_not_move(host):
     assert "monday" in host.run_commands('qemu-img snapshot -l "$(get_uri data | sed s/?/+ro?/)"')
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old volume has no holder after the switch")
-def test_old_volume_takes_no_write_after_the_switch(host):
-    write = 'qemu-io -f raw -c "write 0 4k" "$(get_uri vm1-root)"'
-    output = host.run_commands(f'ecvol() {{ [[ $* != *--read-only ]] || {write}; command ecvol "$@"; }}; '
-                               "move_disk vm1-root vda")
-    assert "wrote" not in output
+def test_old_volume_takes_no_write_before_any_step_after_the_copy(host):
+    write = """qemu-io -f raw -c "write 0 4k" 'nbd+unix:///vm1-root?socket=/run/ecvol-agent/default.sock' >>late.log"""
+    host.run_commands(f"{STEP_FUNCTIONS}start_step() {{ [[ ! -e late.log ]] || {write} 2>&1 </dev/null; "
+                      "[[ $1 != blockcopy ]] || touch late.log; }; move_disk vm1-root vda")
+    output = (host.directory.parent / "late.log").read_text()
+    assert "wrote" not in output and "attached" in output
+
+
+@pytest.mark.parametrize("state", ["running", "paused"])
+def test_guest_keeps_its_state_and_its_writes_through_a_failed_and_a_repeated_switch(clusters, host, state):
+    write_disks(host, 1)
+    if state == "paused":
+        host.run_commands("virsh suspend vm1")
+    for target, name in VOLUMES.items():
+        fail_switch = 'virsh() { [[ $* != *--pivot ]] && command virsh "$@"; }'
+        assert host.try_commands(f"{fail_switch}; move_disk {name} {target}").returncode != 0
+        assert host.get_guest_state() == state and send_request(host, target, "write -f -P 2 1M 1M")
+        host.run_commands(f'virsh blockjob vm1 {target} --abort && for verb in unprotect delete; do '
+                          f'ecvol --socket "$OTHER_SOCKET" volume $verb {name}; done && move_disk {name} {target}')
+    assert host.get_guest_state() == state and run_json(clusters[0], "volume", "list") == []
+    verify_disks(host, 1)
+    verify_disks(host, 2, "1M")
 
 
 def test_migration_admits_the_disks_of_two_sets(hosts):
