@@ -33,30 +33,19 @@ Status rewrite_saved_blocks(SnapshotSet& set, bool has_media_errors) {
   return {};
 }
 
-bool expires_within_reserve(bool has_media_errors) {
+Status rewrite_with_reserve(std::optional<uint64_t> reserve_size, bool has_media_errors) {
   SnapshotSet set;
-  set.require_ok(set.call(set.get_controller().set_snapshot_reserve(set.volume.name, 7 * SnapshotSet::kExtentSize)));
-  set.require_ok(rewrite_saved_blocks(set, has_media_errors));
-  return set.get_info(set.volume).snapshots.at(0).is_expired;
-}
-
-Status rewrite_with_default_reserve(bool has_media_errors) {
-  SnapshotSet set;
+  set.require_ok(set.call(set.get_controller().set_snapshot_reserve(set.volume.name, reserve_size)));
   return rewrite_saved_blocks(set, has_media_errors);
 }
 
-TEST(SnapshotKnownBugTest, UnreadableKeysExpireNoSnapshotWithinItsReserve) {
-  ASSERT_FALSE(expires_within_reserve(/*has_media_errors=*/false));
-  expect_known_bug("the snapshot has expired", [] {
-    EXPECT_FALSE(expires_within_reserve(/*has_media_errors=*/true)) << "the snapshot has expired";
-  });
-}
-
 TEST(SnapshotKnownBugTest, UnreadableKeysFailNoLaterWrite) {
-  ASSERT_EQ(rewrite_with_default_reserve(/*has_media_errors=*/false), Status());
-  expect_known_bug("the overwrite has failed", [] {
-    EXPECT_EQ(rewrite_with_default_reserve(/*has_media_errors=*/true), Status()) << "the overwrite has failed";
-  });
+  for (const std::optional<uint64_t> reserve_size : {std::optional<uint64_t>(), {7 * SnapshotSet::kExtentSize}}) {
+    ASSERT_EQ(rewrite_with_reserve(reserve_size, /*has_media_errors=*/false), Status());
+    expect_known_bug("the overwrite has failed", [&] {
+      EXPECT_EQ(rewrite_with_reserve(reserve_size, /*has_media_errors=*/true), Status()) << "the overwrite has failed";
+    });
+  }
 }
 
 constexpr Duration kKeyReadDelay = 200ms;

@@ -247,7 +247,7 @@ class UnreadableKeysInAFullSetTest : public SnapshotReservationTest,
   UnreadableKeysInAFullSetTest() {
     if (std::get<bool>(GetParam())) set_.require_ok(set_reserve(7 * kExtentSize));
     set_.create_snapshot(volume_, "s");
-    leave_free_extents(0);
+    filler_ = &leave_free_extents(0);
     set_.require_ok(set_.write_blocks(volume_, 0, 31));
     set_.wait_until_destaged();
     set_.crash_controller();
@@ -261,12 +261,33 @@ class UnreadableKeysInAFullSetTest : public SnapshotReservationTest,
     set_.complete_scrub();
     set_.run_for(2s);
   }
+
+  VolumeModel* filler_ = nullptr;
 };
 INSTANTIATE_TEST_SUITE_P(Extents, UnreadableKeysInAFullSetTest,
                          testing::Combine(testing::Values(0, 2), testing::Bool()));
 
 TEST_P(UnreadableKeysInAFullSetTest, WasteNoSpaceOnceTheyHaveReturned) {
   end_damage();
+  set_.fill_volume(volume_);
+  expect_no_expiry();
+}
+
+TEST_P(UnreadableKeysInAFullSetTest, DuplicatesExpireNoSnapshotAndGetTheNextFreeSpace) {
+  set_.require_ok(set_.write_blocks(volume_, 0, 31));
+  end_damage();
+  set_.get_cluster().suspend_reply_bound_until(kNoDeadline);
+  for (int takeover_count = 0; takeover_count < 2; ++takeover_count) {
+    EXPECT_EQ(set_.get_status().unprotected_volume_count, 1);
+    for (uint64_t block = 0; block < SnapshotSet::kVolumeSize / kBlockSize; block += SnapshotSet::kExtentBlockCount)
+      set_.write_blocks(volume_, block, SnapshotSet::kExtentBlockCount).IgnoreError();
+    EXPECT_EQ(set_.get_status().expired_snapshot_count, 0);
+    set_.restart_controller();
+    set_.run_for(2s);
+  }
+  set_.require_ok(set_.delete_volume(*filler_));
+  set_.wait_until([](const SetStatus& status) { return status.unprotected_volume_count == 0; });
+  leave_free_extents(0);
   set_.fill_volume(volume_);
   expect_no_expiry();
 }

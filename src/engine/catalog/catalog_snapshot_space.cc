@@ -24,7 +24,7 @@ void Catalog::update_snapshot_reservation(Entry& entry) {
   reserved_extent_count_ += added_count;
   totals_.snapshot_space_bytes += added_count * layout_.get_extent_size();
   unsurveyed_extent_count_ += unsurveyed_count - std::exchange(entry.unsurveyed_extent_count, unsurveyed_count);
-  const bool is_unprotected = entry.logs.is_surveyed && lacks_growth_reservation(entry.volume, entry.logs);
+  const bool is_unprotected = entry.logs.is_surveyed && lacks_reservation(entry.volume, entry.logs);
   if (std::exchange(entry.is_unprotected, is_unprotected) != is_unprotected)
     is_unprotected ? ++totals_.unprotected_volume_count : --totals_.unprotected_volume_count;
 }

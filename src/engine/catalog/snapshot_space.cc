@@ -48,12 +48,19 @@ bool has_positive_reserve(const VolumeEntry& volume) {
   return volume.snapshot_reserve_extent_count.value_or(0) != 0;
 }
 
-// The operator's reserve, and what takeovers have wasted of it.
-uint64_t count_explicit_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage) {
+uint64_t count_wasted_extents(const Layout& layout, const UndoLogUsage& usage, const SnapshotEntry& snapshot,
+                              uint64_t open_log_weight) {
+  const uint64_t weight = snapshot.id == usage.open_log_id ? open_log_weight : 0;
+  return std::max<uint64_t>(snapshot.wasted_extent_count, count_extents_for_weight(layout, weight));
+}
+
+// The operator's reserve, and what takeovers have wasted of it. `wasted_weight` is that of the open log.
+uint64_t count_explicit_reserve(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage,
+                                uint64_t wasted_weight) {
   if (!has_positive_reserve(volume)) return 0;
   uint64_t count = volume.snapshot_reserve_extent_count.value_or(0);
   for (const SnapshotEntry& entry : volume.snapshots.entries) {
-    if (entry.state != SnapshotState::kExpired) count += count_wasted_extents(layout, usage, entry);
+    if (entry.state != SnapshotState::kExpired) count += count_wasted_extents(layout, usage, entry, wasted_weight);
   }
   return count;
 }
@@ -92,6 +99,10 @@ bool lacks_growth_reservation(const VolumeEntry& volume, const UndoLogUsage& usa
   return get_data_extent_count(volume, usage) ? usage.unreserved_weight != 0 : !is_unmarked_send_target(volume, usage);
 }
 
+bool lacks_reservation(const VolumeEntry& volume, const UndoLogUsage& usage) {
+  return lacks_growth_reservation(volume, usage) || (has_positive_reserve(volume) && usage.unreserved_weight != 0);
+}
+
 // Until its cut, a new log may be abandoned, and the open one then continues.
 uint64_t count_growth_extents(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage) {
   if (volume.snapshots.entries.empty()) return 0;
@@ -102,8 +113,7 @@ uint64_t count_growth_extents(const Layout& layout, const VolumeEntry& volume, c
 }
 
 uint64_t count_wasted_extents(const Layout& layout, const UndoLogUsage& usage, const SnapshotEntry& snapshot) {
-  const uint64_t weight = snapshot.id == usage.open_log_id ? usage.wasted_weight : 0;
-  return std::max<uint64_t>(snapshot.wasted_extent_count, count_extents_for_weight(layout, weight));
+  return count_wasted_extents(layout, usage, snapshot, usage.get_total_waste());
 }
 
 uint64_t count_charged_extents(const VolumeEntry& volume, const UndoLogUsage& usage) {
@@ -113,7 +123,7 @@ uint64_t count_charged_extents(const VolumeEntry& volume, const UndoLogUsage& us
 uint64_t count_reserved_extents(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage) {
   const uint64_t merged_count = count_merged_extents(volume, usage);
   const uint64_t fixed_count =
-      std::max<uint64_t>(count_explicit_reserve(layout, volume, usage),
+      std::max<uint64_t>(count_explicit_reserve(layout, volume, usage, usage.wasted_weight),
                          std::max(volume.rollback.reserve_extent_count, volume.send_reserve_extent_count));
   return std::max(usage.count_extents() + count_growth_extents(layout, volume, usage), merged_count + fixed_count);
 }
@@ -169,7 +179,10 @@ std::optional<uint64_t> get_expiry_rank(const Layout& layout, const VolumeEntry&
     return may_expire ? std::optional<uint64_t>(0) : std::nullopt;
   }
   const uint64_t extent_count = count_charged_extents(volume, usage) + (is_requester ? 1 : 0);
-  const uint64_t reserve_count = count_explicit_reserve(layout, volume, usage);
+  // Waste for which the set has no space fails a write rather than ending an operator's snapshot within its reserve.
+  const bool is_replaceable = !first->has_content() || is_job_snapshot(*first);
+  const uint64_t reserve_count =
+      count_explicit_reserve(layout, volume, usage, is_replaceable ? usage.wasted_weight : usage.get_total_waste());
   return extent_count > reserve_count ? std::optional(extent_count - reserve_count) : std::nullopt;
 }
 

@@ -13,6 +13,7 @@ namespace ecvol {
 struct UndoLogUsage {
   uint64_t count_extents() const;
   uint64_t count_extents(uint32_t log_id) const;
+  uint64_t get_total_waste() const { return wasted_weight + unreserved_weight; }
 
   // Has each log that the lane may use. Includes the allocations in progress.
   std::map<uint32_t, std::vector<uint32_t>> extents_by_log;
@@ -40,6 +41,8 @@ bool is_protected(const VolumeEntry& volume, const SnapshotEntry& snapshot);
 bool needs_growth_reservation(const VolumeEntry& volume);
 // Whether that space, or a part of it, is missing.
 bool lacks_growth_reservation(const VolumeEntry& volume, const UndoLogUsage& usage);
+// Whether that holds, or an explicit reserve lacks the space for its waste.
+bool lacks_reservation(const VolumeEntry& volume, const UndoLogUsage& usage);
 // The extents that the logs may still take whatever tenants write, if those are reserved.
 uint64_t count_growth_extents(const Layout& layout, const VolumeEntry& volume, const UndoLogUsage& usage);
 // What is known of the waste in the log of `snapshot`.

@@ -90,6 +90,24 @@ TEST(SnapshotSpaceRuleTest, NothingExpiresWithoutConsent) {
   });
 }
 
+TEST(SnapshotSpaceRuleTest, WasteWithoutSpaceReservesNothingAndExpiresNoOperatorsSnapshot) {
+  visit_states([](const State& state) {
+    const VolumeEntry& volume = state.volume;
+    const SnapshotEntry& first = volume.snapshots.entries.front();
+    if (volume.snapshot_reserve_extent_count.value_or(0) == 0 || is_protected(volume, first)) return;
+    State reserved = state;
+    State unreserved = state;
+    reserved.usage.wasted_weight = unreserved.usage.unreserved_weight = 2 * get_extent_weight(kLayout);
+    ASSERT_EQ(unreserved.count_reserved(), state.count_reserved());
+    ASSERT_TRUE(lacks_reservation(volume, unreserved.usage));
+    const State& expected = first.has_content() && first.creator != kJobCreator ? reserved : state;
+    for (const bool is_requester : {false, true}) {
+      ASSERT_EQ(get_expiry_rank(kLayout, volume, unreserved.usage, is_requester),
+                get_expiry_rank(kLayout, volume, expected.usage, is_requester));
+    }
+  });
+}
+
 TEST(SnapshotSpaceRuleTest, DeletionsBookmarksAndExpiriesNeedNoSpace) {
   visit_states([](const State& state) {
     for (const SnapshotEntry& entry : state.volume.snapshots.entries) {
