@@ -47,7 +47,8 @@ struct VolumeInfo {
 };
 
 // Changes the `attributes` or the `attachments` of its argument or removes holders from its two lists, or returns the
-// reason to leave them.
+// reason to leave them. One that erases kReceivedAttribute may set `has_unprotected_snapshots`, so that the change
+// needs no reservation for them.
 using AttributeEditor = std::function<Status(VolumeInfo&)>;
 
 struct AllocationRun {
