@@ -33,8 +33,18 @@ Each candidate rule was checked against those traces, and none was built.
 **No rule on requests can cover a raw disk.** In one run a guest flushes and writes while its memory is copied, the migration ends, and the destination writes. In another the flush is that of the switch-over, the
 write is the resumed source's, and the destination writes. Agents and controller see the same requests, for any delays. The last write must succeed in the first run, and fail in the second.
 
-**Left to try.** The sign must come from outside the guest's disks. QEMU reads a qcow2 header inside `cont`, before the guest runs, so a small qcow2 node on an export of the agent could take all volumes at that
-moment. It would need a `qemu:commandline` element in every domain.
+**Signs from outside the guest's disks.** Two were tried with a pair of QEMU 7.2 processes, `late-block-activate`, `return-path` and logging NBD servers, in four runs. The source got `cont` and wrote before the
+destination got `cont`, as when libvirt's last request is late. The raw disk saw no request at either `cont`.
+
+| Sign | Result |
+|---|---|
+| A small qcow2 node on an export of the agent, whose header QEMU reads inside `cont`. The destination's hook could add it to the domain, and the agent would then take all volumes. | The reads came at each `cont`, but the destination's came after the source's write, so it would take a changed disk. Only a node of the source can help. No hook changes the definition of a guest that starts, so each domain would need a `qemu:commandline` element, and running guests a restart. |
+| The source's thread `live_migration` in `/proc`. A write after that thread has ended would revoke the destination. | It was visible for 38 to 52 ms, had ended when `cont` returned, and has no name without `debug-threads=on`. An idle guest sends nothing meanwhile, so only polling finds it. A missed thread leaves the bug, and a write that is attributed to an earlier, cancelled migration loses the guest. |
+
+Neither was built. **What a check of this file must confirm** is therefore narrow: no rule that sees only the requests of a raw disk and libvirt's hooks can be right. The two runs above have the same requests, the same hooks
+up to the destination's write, and opposite required results. That assumes that a guest may write at any time, that the confirmation of a successful migration may be late, and that no hook of the source runs before it resumes.
+
+**Left to try.** libvirt asks its lock manager before it resumes a guest on either host. A lock driver that takes the volumes there would be exact. It was not tried: it is a new component with a private interface of libvirt, and each host would have to select it.
 
 **Avoidance.** `virsh migrate --suspend`, and `virsh resume` on the destination only after success, as in `docs/vm-hosts.md`. Then only one of the two ever runs.
 
