@@ -80,16 +80,19 @@ void VolumeAdmission::start_request(RequestDemand demand) {
   get_pool(demand).add_request(get_running_cost(demand), get_cost(demand));
 }
 
+const AdmissionPool::Limits& VolumeAdmission::choose_limits(RequestDemand demand) const {
+  if (demand.is_write()) return AdmissionPool::kWriteLimits;
+  if (!get_read_scheduler().has_recent_write()) return AdmissionPool::kReadLimits;
+  return demand.is_background ? AdmissionPool::kBackgroundReadLimitsWithWrites : AdmissionPool::kReadLimitsWithWrites;
+}
+
 void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, bool is_successful) {
   statistics_->requests[static_cast<size_t>(demand.kind)].record_request(demand.length, latency, is_successful);
   record_delay(latency);
   if (!is_successful) failure_time_ = get_time();
   const uint64_t cost = get_cost(demand);
   const auto part_count = static_cast<int64_t>(std::max<uint64_t>(demand.length / cost, 1));
-  const AdmissionPool::Limits& limits = demand.is_write()                         ? AdmissionPool::kWriteLimits
-                                        : get_read_scheduler().has_recent_write() ? AdmissionPool::kReadLimitsWithWrites
-                                                                                  : AdmissionPool::kReadLimits;
-  get_pool(demand).remove_request(get_running_cost(demand), cost, latency / part_count, limits);
+  get_pool(demand).remove_request(get_running_cost(demand), cost, latency / part_count, choose_limits(demand));
   if (has_waiters() && !has_timer_ && !is_resuming_) resume_waiters();
 }
 

@@ -1,6 +1,7 @@
 // Decides when a volume's requests may start: under its rate limits, and within its share of the work in progress.
 #pragma once
 
+#include <algorithm>
 #include <coroutine>
 #include <deque>
 #include <functional>
@@ -19,6 +20,7 @@ struct RequestDemand {
 
   RequestKind kind = RequestKind::kRead;
   uint64_t length = 0;
+  bool is_background = false;  // Of a snapshot's reader or of a send, which no guest waits for.
 };
 
 // Bounds the cost of the running requests of one direction on one executor. A cost is about the memory that the engine
@@ -36,6 +38,8 @@ class AdmissionPool {
   static constexpr Limits kReadLimits{4 * kMiB, 32 * kMiB, 100ms};
   // Writes wait in the queues that reads build on the disks and the threads (journal/read-bursts.md).
   static constexpr Limits kReadLimitsWithWrites{kMiB, 32 * kMiB, 1ms};
+  // A backup keeps any thread busy, so its share decides the tenants' latency.
+  static constexpr Limits kBackgroundReadLimitsWithWrites{256 * kKiB, 32 * kMiB, 300us};
   static constexpr Limits kWriteLimits{128 * kMiB, 128 * kMiB, Duration::max()};
 
   explicit AdmissionPool(const Limits& limits) : capacity_(limits.min_capacity) {}
@@ -55,13 +59,14 @@ class AdmissionPool {
 // journal has a fair queue of its own in front of the disks.
 struct ExecutorAdmission {
   AdmissionPool reads{AdmissionPool::kReadLimits};
+  AdmissionPool background_reads{AdmissionPool::kBackgroundReadLimitsWithWrites};
   AdmissionPool writes{AdmissionPool::kWriteLimits};
   std::shared_ptr<ReadScheduler> read_scheduler = std::make_shared<ReadScheduler>();
 };
 
-// One queue of reads and one of writes for all connections of a volume. They take the tokens of the rate limits in
-// arrival order, and otherwise do not wait for each other. Only set_limits() may be called from outside the volume's
-// executor. Must be owned by a std::shared_ptr.
+// One queue each of reads, writes and background reads for all connections of a volume. They take the tokens of the
+// rate limits in arrival order, and otherwise do not wait for each other. Only set_limits() may be called from outside
+// the volume's executor. Must be owned by a std::shared_ptr.
 class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
  public:
   VolumeAdmission(std::shared_ptr<ExecutorAdmission> pools, std::shared_ptr<VolumeStatistics> statistics)
@@ -121,12 +126,16 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   };
   using Queue = std::deque<Waiter>;
 
-  Queue& get_queue(RequestDemand demand) { return queues_[demand.is_write() ? 1 : 0]; }
-  bool has_waiters() const { return !queues_[0].empty() || !queues_[1].empty(); }
+  static size_t get_queue_index(RequestDemand demand) { return demand.is_write() ? 1 : demand.is_background ? 2 : 0; }
+  Queue& get_queue(RequestDemand demand) { return queues_[get_queue_index(demand)]; }
+  bool has_waiters() const { return !std::ranges::all_of(queues_, &Queue::empty); }
   // The queue with the oldest first waiter that needs nothing but tokens, or null.
   Queue* find_startable_queue();
-  AdmissionPool& get_pool(RequestDemand demand) { return demand.is_write() ? pools_->writes : pools_->reads; }
-  uint64_t& get_running_cost(RequestDemand demand) { return demand.is_write() ? write_cost_ : read_cost_; }
+  AdmissionPool& get_pool(RequestDemand demand) {
+    return demand.is_write() ? pools_->writes : demand.is_background ? pools_->background_reads : pools_->reads;
+  }
+  const AdmissionPool::Limits& choose_limits(RequestDemand demand) const;
+  uint64_t& get_running_cost(RequestDemand demand) { return running_costs_[get_queue_index(demand)]; }
   bool can_start(RequestDemand demand) { return get_pool(demand).can_start(get_running_cost(demand)); }
   bool try_take_tokens(RequestDemand demand);
   void add_waiter(Waiter waiter);
@@ -137,9 +146,8 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   const std::shared_ptr<ExecutorAdmission> pools_;
   const std::shared_ptr<VolumeStatistics> statistics_;
   RateLimiter limiter_;
-  uint64_t read_cost_ = 0;
-  uint64_t write_cost_ = 0;
-  std::array<Queue, 2> queues_;
+  std::array<uint64_t, 3> running_costs_{};  // By queue.
+  std::array<Queue, 3> queues_;
   uint64_t last_serial_ = 0;
   TimePoint wait_start_time_;
   TimePoint delay_end_time_ = TimePoint::min();  // The end of the last request that failed or was slow.

@@ -36,12 +36,14 @@ void VolumeExport::start_confirmation() {
 }
 
 bool VolumeExport::try_admit_request(RequestDemand demand) {
+  demand.is_background = is_background();
   if (reads_snapshot() && request_path_.admission->limits_snapshots()) return false;
   return (demand.is_write() ? may_write_ : read_scheduler_.can_start_read()) &&
          request_path_.admission->try_admit(demand);
 }
 
 Task<Status> VolumeExport::wait_for_admission(RequestDemand demand) {
+  demand.is_background = is_background();
   ECVOL_CO_RETURN_IF_ERROR(check_grant());
   if (reads_snapshot())
     co_await request_path_.admission->wait_for_snapshot_share(demand, [this] { return is_revoked(); });
@@ -68,13 +70,14 @@ Status VolumeExport::check_grant() const {
 
 template <typename T>
 Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
+  demand.is_background = is_background();
   // The rights may have changed while the request waited.
   if (demand.is_write() ? !grant_->access->try_start_write() : is_revoked()) co_return make_revocation_error();
   const TimePoint start_time = get_time();
   if (!reads_snapshot()) request_path_.admission->record_volume_use();
   request_path_.admission->start_request(demand);
   if (demand.is_write()) {
-    read_scheduler_.record_write();
+    if (!demand.is_background) read_scheduler_.record_write();
   } else {
     read_scheduler_.record_read(demand.kind == RequestKind::kRead ? demand.length : 0);
   }

@@ -55,6 +55,7 @@ class VolumeExport final : public NbdExport {
   Status check_grant() const;
   // Only a snapshot's requests have no order.
   bool reads_snapshot() const { return request_path_.order == nullptr; }
+  bool is_background() const { return grant_->content != GrantedContent::kVolume; }
 
   const std::shared_ptr<Volume> volume_;
   const std::shared_ptr<ExportedVolume> exported_volume_;

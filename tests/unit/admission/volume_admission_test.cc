@@ -194,6 +194,25 @@ TEST_F(VolumeAdmissionTest, RecentWriteShortensTheQueueOfReads) {
   EXPECT_EQ(volume.running_count, 2048U);
 }
 
+TEST_F(VolumeAdmissionTest, GuestsReadsDoNotWaitBehindABackupOfTheirVolume) {
+  latency = 5ms;
+  submit_requests(volume, 128, {RequestKind::kRead, 256 * kKiB, /*is_background=*/true});
+  const size_t background_count = volume.running_count;
+  EXPECT_LT(background_count, 128U);
+  submit_requests(volume, 64, kSmallRead);
+  EXPECT_EQ(volume.running_count, background_count + 64);
+}
+
+TEST_F(VolumeAdmissionTest, BackgroundReadsYieldOnlyToRecentWrites) {
+  latency = 5ms;
+  pools->read_scheduler->record_write();
+  submit_requests(volume, 50'000, {RequestKind::kRead, kBlockSize, /*is_background=*/true});
+  executor.advance_time(ReadScheduler::kRecentWriteDuration / 2);
+  EXPECT_EQ(volume.running_count, 16U);
+  executor.advance_time(ReadScheduler::kRecentWriteDuration);
+  EXPECT_EQ(volume.running_count, 2048U);
+}
+
 TEST_F(VolumeAdmissionTest, TrimsAreBoundedAndDoNotDelayReads) {
   latency = 1s;
   submit_requests(volume, 10'000, {RequestKind::kZero, 32 * kMiB});
