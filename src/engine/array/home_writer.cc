@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMinComparedRoundBlockCount = 32;
 // A thread that is idle for this fraction of an interval has handled every answer in time.
 constexpr int kResponsiveIdleDivisor = 16;
+// A flush of a local drive takes 100 us of CPU time, with its helper's. A writer that has this much between two flushes
+// doubles their interval, which is then still short beside the time in its queue.
+constexpr uint64_t kMinBusyFlushSize = 512 * kKiB;
 // Tenants' rows share the verification queue.
 constexpr size_t kMaxVerifiedRowCount = 4096;
 
@@ -55,6 +58,7 @@ Task<> HomeWriter::follow_sessions() {
 
 Task<> HomeWriter::write_items() {
   TimePoint flush_time = get_time();
+  uint64_t flushed_bytes = 0;  // The slot's submitted bytes at the last flush.
   while (true) {
     const uint64_t ticket = wake_.get_ticket();
     if (context_.scope.is_stopped()) co_return;
@@ -78,11 +82,14 @@ Task<> HomeWriter::write_items() {
     // The flush covers the earlier rounds only.
     const size_t flushed_count = is_flush_due ? written_.size() : 0;
     take_round();
+    SlotStatistics& statistics = sessions_.get_statistics(slot_);
     if (is_flush_due) {
       round_ios_.push_back({.operation = DiskOperation::kFlush});
-      flush_time = get_time() + context_.options.checkpoint_interval / 4;
+      const bool is_busy =
+          statistics.submitted_home_bytes - std::exchange(flushed_bytes, statistics.submitted_home_bytes) >=
+          kMinBusyFlushSize;
+      flush_time = get_time() + context_.options.checkpoint_interval / (is_busy ? 2 : 4);
     }
-    SlotStatistics& statistics = sessions_.get_statistics(slot_);
     for (const MemberIo& io : round_ios_) statistics.submitted_home_bytes += io.length;
     const TimePoint start_time = get_time();
     submit_round();
@@ -318,7 +325,7 @@ void HomeWriter::take_round() {
       budget = 0;
     }
     for (const HomeWrites::Write& write : content.writes | std::views::drop(item.next_write) | std::views::take(budget))
-      overlay_.prefetch_row(write.row);
+      overlay_.prefetch_versions(write.row);
     for (; item.next_write < content.writes.size() && budget > 0; ++item.next_write, --queued_block_count_) {
       const HomeWrites::Write& write = content.writes[item.next_write];
       if (!is_current(content, write)) continue;
