@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/prefetch_list.h"
 #include "base/status.h"
 #include "base/vector_state.h"
 
@@ -108,7 +109,7 @@ Block Block::allocate() {
   block.data_ = free_list.back();
   free_list.pop_back();
   if (free_list.size() >= kPrefetchDistance)
-    __builtin_prefetch(&get_metadata(free_list.end()[-static_cast<ptrdiff_t>(kPrefetchDistance)]), 1);
+    prefetch_for_write(&get_metadata(free_list.end()[-static_cast<ptrdiff_t>(kPrefetchDistance)]));
   ASAN_UNPOISON_MEMORY_REGION(block.data_, kBlockSize);
   block.get_reference_count().store(1, std::memory_order_relaxed);
   block.set_cached_hash(0);

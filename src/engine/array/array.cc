@@ -106,11 +106,14 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
   ECVOL_CHECK(std::ranges::is_sorted(updates, {}, &RowUpdate::row), updates.size());
   const auto batch = std::make_shared<WriteBatch>(*this, ++last_batch_id_, std::move(on_settled));
   batch->on_held = std::move(on_held);
-  for (const RowUpdate& update : updates) checksums.prefetch_region(update.row);
+  PrefetchList prefetches;
+  for (const RowUpdate& update : updates) checksums.prefetch_region(update.row, prefetches);
+  prefetches.start_prefetches();
   for (const RowUpdate& update : updates) {
     if (!update.blocks.empty())
-      checksums.prefetch_entry({update.row, update.blocks[0].position}, /*is_for_change=*/true);
+      checksums.prefetch_entry({update.row, update.blocks[0].position}, /*is_for_change=*/true, prefetches);
   }
+  prefetches.start_prefetches();
   publish_blocks(updates, is_replayed, *batch);
   // The entries change after the versions, so a reader that gets a new entry for an old block reads again.
   std::vector<LogRecord> records;

@@ -43,10 +43,10 @@ class Array {
   void set_extent_state(uint64_t extent, ExtentState state) { extent_states_[extent] = state; }
 
   // Starts to load what a read of `row` looks up. Each of these misses the processor's cache in a large set.
-  void prefetch_row(uint64_t row) const {
-    overlay.prefetch_row(row);
-    checksums.prefetch_region(row);
-    __builtin_prefetch(&extent_states_[row / context.layout.get_extent_row_count()]);
+  void prefetch_row(uint64_t row, PrefetchList& prefetches) const {
+    overlay.prefetch_row(row, prefetches);
+    checksums.prefetch_region(row, prefetches);
+    prefetches.add_address(&extent_states_[row / context.layout.get_extent_row_count()]);
   }
 
   // Publishes rows whose intent is durable (J2), in row order, and queues their home writes. The caller holds the rows.

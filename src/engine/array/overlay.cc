@@ -107,13 +107,15 @@ bool Overlay::is_row_flushed(uint64_t row) const {
 
 void Overlay::remove_rows(std::span<const RowUpdate> updates, uint64_t batch_id) {
   for (const RowUpdate& update : updates) prefetch_update(update);
+  PrefetchList prefetches;
   for (const RowUpdate& update : updates) {
     Bucket& bucket = get_bucket(update.row);
     const std::lock_guard lock(bucket.mutex);
     if (bucket.first == nullptr) continue;
-    __builtin_prefetch(bucket.first.get(), 1);
-    __builtin_prefetch(reinterpret_cast<const char*>(bucket.first.get()) + sizeof(Node) - 1, 1);
+    prefetches.add_written_address(bucket.first.get());
+    prefetches.add_written_address(reinterpret_cast<const char*>(bucket.first.get()) + sizeof(Node) - 1);
   }
+  prefetches.start_prefetches();
   for (const RowUpdate& update : updates) {
     Bucket& bucket = get_bucket(update.row);
     const std::lock_guard lock(bucket.mutex);

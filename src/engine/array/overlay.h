@@ -13,6 +13,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/huge_page_allocator.h"
+#include "base/prefetch_list.h"
 #include "base/small_mutex.h"
 #include "engine/metadata/validity.h"
 
@@ -89,8 +91,11 @@ class Overlay {
   // Also stores the current versions, under which missing blocks may be read from the disks.
   void refresh_snapshot(RowSnapshot& snapshot) const;
   uint32_t get_version(uint64_t row, uint32_t position) const { return get_bucket(row).get_version(position).load(); }
+  // Leaves the cache line shared, because the writers of a row's members run on several threads.
+  void prefetch_versions(uint64_t row) const { __builtin_prefetch(&get_bucket(row)); }
   // A cache miss costs as much as a system call, so a batch loads its rows' buckets in parallel before it uses them.
-  void prefetch_row(uint64_t row) const { __builtin_prefetch(&get_bucket(row), 1); }
+  void prefetch_row(uint64_t row) const { prefetch_for_write(&get_bucket(row)); }
+  void prefetch_row(uint64_t row, PrefetchList& prefetches) const { prefetches.add_written_address(&get_bucket(row)); }
   void prefetch_update(const RowUpdate& update) const;
   absl::InlinedVector<PositionBlock, 3> get_blocks(uint64_t row) const;
   // The rows that have a block of a batch up to `last_batch_id`. It visits every bucket.
@@ -144,7 +149,7 @@ class Overlay {
 
   const Layout& layout_;
   Validity& validity_;
-  mutable std::vector<Bucket> buckets_;
+  mutable std::vector<Bucket, HugePageAllocator<Bucket>> buckets_;
 };
 
 }  // namespace ecvol

@@ -172,18 +172,18 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     return array_.checksums.exists() && array_.checksums.is_loading() && !array_.sessions.has_excess_loss();
   }
 
-  void prefetch_rows() {
-    if (!rows_.empty()) rows_.front().prefetch_blocks(layout_.get_data_positions());
+  void prefetch_rows() const {
+    PrefetchList prefetches;
     for (const RowRead& row : rows_) {
-      if (!row.is_successful) array_.prefetch_row(row.row);
+      if (!row.is_successful) array_.prefetch_row(row.row, prefetches);
     }
-    if (round_ > 1) prefetch_entries();
-  }
-
-  void prefetch_entries() const {
+    prefetches.start_prefetches();
+    // The first round has no blocks to check.
+    if (round_ == 1 || rows_.empty()) return;
+    rows_.front().prefetch_blocks(layout_.get_data_positions());
     for (const RowRead& row : rows_) {
       if (!row.is_successful && !row.first_choice.is_empty())
-        array_.checksums.prefetch_entry({row.row, *row.first_choice.begin()}, /*is_for_change=*/false);
+        array_.checksums.prefetch_entry({row.row, *row.first_choice.begin()}, /*is_for_change=*/false, prefetches);
     }
   }
 

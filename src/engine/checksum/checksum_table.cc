@@ -28,7 +28,7 @@ void ChecksumTable::create(const ChecksumRecord& record) {
   header_masks_ = record.header_masks;
   region_span_ = geometry_.get_region_span(layout_);
   region_block_count_ = geometry_.get_region_block_count(layout_);
-  regions_ = std::vector<Region>(geometry_.get_region_count(layout_));
+  regions_ = decltype(regions_)(geometry_.get_region_count(layout_));
   shards_ = std::vector<Shard>(std::min<uint64_t>(regions_.size(), kMaxShardCount));
   first_slots_ = std::vector<std::atomic<const CacheSlot*>>(shards_.size());
   shard_slot_count_ = std::min(divide_rounding_up(regions_.size(), shards_.size()) * region_block_count_,
@@ -256,28 +256,29 @@ std::optional<TableBlockId> ChecksumTable::find_row_checksums(uint64_t row, BitM
   return accept_entries();
 }
 
-void ChecksumTable::prefetch_region(uint64_t row) const {
+void ChecksumTable::prefetch_region(uint64_t row, PrefetchList& prefetches) const {
   if (!exists()) return;
   const std::optional<uint64_t> table_row = get_geometry().find_table_row(layout_, row);
   const uint64_t region = table_row ? get_stored_region(*table_row) : row / region_span_;
-  __builtin_prefetch(&get_shard(region), 1);
-  __builtin_prefetch(&regions_[region].write_version);
-  __builtin_prefetch(&regions_[region].frozen_changes);
+  prefetches.add_written_address(&get_shard(region));
+  prefetches.add_address(&regions_[region].write_version);
+  prefetches.add_address(&regions_[region].frozen_changes);
   if (table_row) return;
-  regions_[region].changes.prefetch_map(get_index({row, 0}));
-  if (const CacheSlot* const slot = find_existing_slot(row / geometry_.block_row_count)) __builtin_prefetch(slot, 1);
+  regions_[region].changes.prefetch_map(get_index({row, 0}), prefetches);
+  if (const CacheSlot* const slot = find_existing_slot(row / geometry_.block_row_count))
+    prefetches.add_written_address(slot);
 }
 
-void ChecksumTable::prefetch_entry(BlockLocation location, bool is_for_change) const {
+void ChecksumTable::prefetch_entry(BlockLocation location, bool is_for_change, PrefetchList& prefetches) const {
   if (!exists() || location.position >= layout_.data_count || get_geometry().find_table_row(layout_, location.row))
     return;
   const uint64_t block_index = location.row / geometry_.block_row_count;
   const CacheSlot* const slot = find_existing_slot(block_index);
   const uint32_t* const first_entry =
       slot != nullptr && slot->block_index == block_index ? slot->first_entry.load() : nullptr;
-  if (first_entry != nullptr) __builtin_prefetch(first_entry + get_entry_index(location));
+  if (first_entry != nullptr) prefetches.add_address(first_entry + get_entry_index(location));
   if (first_entry == nullptr || is_for_change)
-    regions_[location.row / region_span_].changes.prefetch_entry(get_index(location));
+    regions_[location.row / region_span_].changes.prefetch_entry(get_index(location), prefetches);
 }
 
 void ChecksumTable::set_entry(BlockLocation location, uint32_t entry, std::vector<LogRecord>& records) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/huge_page_allocator.h"
 #include "base/small_mutex.h"
 #include "engine/checksum/checksum_block.h"
 #include "engine/checksum/region_changes.h"
@@ -55,9 +56,9 @@ class ChecksumTable {
     return ecvol::compute_entry(hash_, layout_.get_address(location), block);
   }
   // A lookup has two dependent cache misses. So a batch calls the first for all its rows, and then the second. They
-  // take no lock, because that would wait for the previous prefetch.
-  void prefetch_region(uint64_t row) const;
-  void prefetch_entry(BlockLocation location, bool is_for_change) const;
+  // take no lock.
+  void prefetch_region(uint64_t row, PrefetchList& prefetches) const;
+  void prefetch_entry(BlockLocation location, bool is_for_change, PrefetchList& prefetches) const;
   // Whether another thread holds the lock that a lookup of the row's entries takes.
   bool is_row_locked(uint64_t row) const { return exists() && get_shard(row / region_span_).mutex.is_locked(); }
   // The caller holds the rows.
@@ -255,7 +256,7 @@ class ChecksumTable {
   std::vector<LoadedSection> loaded_sections_;
   std::atomic<bool> exists_ = false;
   std::atomic<bool> is_loading_ = true;
-  std::vector<Region> regions_;
+  std::vector<Region, HugePageAllocator<Region>> regions_;
   mutable std::vector<Shard> shards_;
   std::vector<std::atomic<const CacheSlot*>> first_slots_;  // By shard. Unlike the shards, it stays in every cache.
   std::atomic<uint64_t> cached_block_count_ = 0;

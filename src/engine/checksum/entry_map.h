@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/mix_bits.h"
+#include "base/prefetch_list.h"
 
 namespace ecvol {
 
@@ -30,10 +31,10 @@ class EntryMap {
   ~EntryMap() { delete[] get_slots().data(); }
 
   // Any thread, even during a change.
-  void prefetch_index(uint32_t index) const {
+  void prefetch_index(uint32_t index, PrefetchList& prefetches) const {
     const std::span<Slot> slots = get_slots();
     const uintptr_t address = std::bit_cast<uintptr_t>(slots.data()) + sizeof(Slot) * hash_index(index, slots.size());
-    if (!slots.empty()) __builtin_prefetch(std::bit_cast<const void*>(address));
+    if (!slots.empty()) prefetches.add_address(std::bit_cast<const void*>(address));
   }
   size_t get_size() const { return size_; }
   std::optional<uint32_t> find_entry(uint32_t index) const;

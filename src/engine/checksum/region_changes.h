@@ -16,8 +16,10 @@ class RegionChanges {
   bool has_cleared_ranges() const { return !cleared_ranges_.empty(); }
   size_t count_entries() const;
   // These two need no lock. The second reads what the first loads.
-  void prefetch_map(uint32_t index) const { __builtin_prefetch(&get_map(index)); }
-  void prefetch_entry(uint32_t index) const { get_map(index).prefetch_index(index); }
+  void prefetch_map(uint32_t index, PrefetchList& prefetches) const { prefetches.add_address(&get_map(index)); }
+  void prefetch_entry(uint32_t index, PrefetchList& prefetches) const {
+    get_map(index).prefetch_index(index, prefetches);
+  }
   std::optional<uint32_t> find_entry(uint32_t index) const;
   // The changed indexes in ascending order, including the cleared ones, if there are at most `max_count`.
   std::optional<std::vector<uint32_t>> list_indexes(size_t max_count) const;

@@ -42,7 +42,8 @@ TEST(EntryMapTest, MatchesAnOrderedMapAfterEachChange) {
 TEST(EntryMapTest, AnotherThreadMayPrefetchDuringGrowthAndMoves) {
   EntryMap map;
   const std::jthread prefetcher([&](const std::stop_token& stop_token) {
-    for (uint32_t index = 0; !stop_token.stop_requested(); ++index) map.prefetch_index(index);
+    PrefetchList prefetches;
+    for (uint32_t index = 0; !stop_token.stop_requested(); ++index) map.prefetch_index(index, prefetches);
   });
   for (uint32_t round = 0; round < 20; ++round) {
     for (uint32_t index = 0; index < 1000; ++index) map.set_entry(index, round);
