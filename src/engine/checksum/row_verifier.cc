@@ -12,13 +12,10 @@ bool are_blocks_equal(const uint8_t* first, const uint8_t* second) {
   return first == second || std::memcmp(first, second, kBlockSize) == 0;
 }
 
-// How many of the blocks that agree with a codeword are evidence for it.
-uint32_t count_confirming_blocks(const Layout& layout, const RowEvidence& evidence, BitMask agreeing) {
-  // Stale blocks agree with each other, and so do the zeros of disks that have never got the row.
-  bool counts_doubtful_blocks = agreeing == layout.get_all_members();
-  for (const uint32_t position : agreeing& evidence.doubtful)
-    counts_doubtful_blocks &= !is_all_zero({evidence.blocks[position], kBlockSize});
-  return (counts_doubtful_blocks ? agreeing : agreeing - evidence.doubtful).get_count();
+// How many of the blocks that agree with a codeword are evidence for it. A doubtful block is none: one that has missed
+// a write agrees with every other block that has lost the same write (K11).
+uint32_t count_confirming_blocks(const RowEvidence& evidence, BitMask agreeing) {
+  return (agreeing - evidence.doubtful).get_count();
 }
 
 class RowVerifier {
@@ -110,7 +107,7 @@ class RowVerifier {
     const BitMask decoded = get_open_positions() - codeword.agreeing;
     if (!checksums_.can_verify()) {
       if (agreeing_count == layout_.data_count && codeword.agreeing != usable_) return false;
-      if (count_confirming_blocks(layout_, evidence_, codeword.agreeing) < layout_.data_count) return false;
+      if (count_confirming_blocks(evidence_, codeword.agreeing) < layout_.data_count) return false;
       has_passing_codeword_ = true;
       add_candidates(codeword, get_open_positions());
       // Two codewords share fewer than k blocks.
@@ -206,7 +203,7 @@ class RowVerifier {
 }  // namespace
 
 bool has_spare_block(const Layout& layout, const RowEvidence& evidence, const RowVerdict& verdict) {
-  return count_confirming_blocks(layout, evidence, evidence.available - verdict.differing) > layout.data_count;
+  return count_confirming_blocks(evidence, evidence.available - verdict.differing) > layout.data_count;
 }
 
 RowVerdict verify_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
