@@ -61,5 +61,29 @@ TEST(TablePlaceholderTest, MergeInALaterTermDistrustsNoMember) {
   EXPECT_EQ(read_record().distrusted_members.bits, 0);
 }
 
+// The rebuild decodes a row of a region that no merge has written from a wrong block.
+TEST(TablePlaceholderTest, RebuildInALaterTermKeepsTheCodewordOfAnUnusedRow) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 2};
+  TestSet set(options);
+  const Superblock superblock = *read_superblock(set.get_disk(0));
+  const Layout& layout = superblock.layout;
+  const ChecksumGeometry& geometry = superblock.checkpoint.checksums.geometry;
+  // The takeover after a crash zeroes this row, so its extent counts as allocated in that term.
+  const uint64_t row = geometry.get_array_row(layout, geometry.get_copy_table_row(layout, 0, 1));
+  set.restart_controller();
+  set.run_for(1s);
+  set.get_disk(layout.get_member(row, 0)).get_media().flip_bits(layout.get_row_offset(row) / kBlockSize);
+  for (const uint32_t position : layout.get_parity_positions()) set.remove_member(layout.get_member(row, position));
+  for (const uint32_t position : layout.get_parity_positions()) set.replace_member(layout.get_member(row, position));
+  set.wait_for_state(SetState::kHealthy);
+  set.require_ok(set.get_scheduler().run_task(set.get_cluster().stop_controller(set.get_node(), StopMode::kDrain)));
+  set.restart_controller();
+  set.wait_for_state(SetState::kHealthy);
+  set.remove_member(layout.get_member(row, 0));
+  set.replace_member(layout.get_member(row, 0));
+  set.verify_set();
+}
+
 }  // namespace
 }  // namespace ecvol::simulator

@@ -65,6 +65,10 @@ std::optional<WriteVersion> verify_write_version(BlockLocation location, std::sp
   return read_write_version(block);
 }
 
+bool RowChecksums::is_unused_block_intact(BlockLocation location, const uint8_t* block) const {
+  return is_all_zero({block, kBlockSize}) || verify_write_version(location, header_masks, block);
+}
+
 bool RowChecksums::matches_entry(BlockLocation location, const uint8_t* block) const {
   const uint32_t entry = entries[location.position];
   return (is_unconverted && compute_crc_entry(block) == entry) ||

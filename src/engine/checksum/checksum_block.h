@@ -119,6 +119,9 @@ struct RowChecksums {
   bool can_verify() const { return check == RowCheck::kEntries || check == RowCheck::kWriteVersion; }
   // Needs can_verify().
   bool verify_block(BlockLocation location, const uint8_t* block) const;
+  // Needs kUnused. Such a row has never been written or holds an earlier write version, and a block that is decoded
+  // from a wrong source is neither.
+  bool is_unused_block_intact(BlockLocation location, const uint8_t* block) const;
   // Needs kEntries.
   bool matches_entry(BlockLocation location, const uint8_t* block) const;
 

@@ -15,11 +15,9 @@ bool can_check_row(const std::optional<RowChecksums>& checksums, bool has_mirror
   return checksums && (checksums->can_verify() || (checksums->check == RowCheck::kUnused && !has_mirror_target));
 }
 
-// An unused row of the table has never been written, or holds an earlier write version. A wrong source would make a
-// decoded block neither.
 bool is_block_correct(const RowChecksums& checksums, BlockLocation location, const uint8_t* block) {
-  if (checksums.check != RowCheck::kUnused) return checksums.verify_block(location, block);
-  return is_all_zero({block, kBlockSize}) || verify_write_version(location, checksums.header_masks, block);
+  return checksums.check == RowCheck::kUnused ? checksums.is_unused_block_intact(location, block)
+                                              : checksums.verify_block(location, block);
 }
 
 }  // namespace

@@ -113,6 +113,12 @@ void Window::accept_row(Row& row) {
     array_.validity.invalidate_mirrors(layout_.get_member(row.row, position), row.row);
   if (!row.decision.restored.is_empty()) return;
   if (row.checksums && row.checksums->check == RowCheck::kUnused) {
+    // Without this record, a later term would take a region that no merge has written for zeros on every member (P5).
+    for (const uint32_t position : layout_.get_data_positions()) {
+      if (row.checksums->is_unused_block_intact({row.row, position}, verdict.codeword[position])) continue;
+      array_.checksums.record_damage();
+      needs_checkpoint_ = true;
+    }
     // An unused row of the table gets placeholders without lost marks (K5).
     mark_invalid(row.row, verdict.differing, RowMark::kRepairable);
     // Other disks may have stored them while the blocks of this codeword were unreadable.
