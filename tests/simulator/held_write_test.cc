@@ -28,11 +28,18 @@ class HeldWriteTest : public testing::Test {
   }
 
   void discard_three_blocks(bool has_dead_member) {
-    for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
-    set.complete_scrub();
     if (has_dead_member) {
+      // A discard waits for an absent member unless that has missed a write of its block.
       set.remove_member(get_member(0));
+      ASSERT_EQ(write_block(0), Status());
+      set.wait_until_destaged();
+    }
+    for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
+    if (has_dead_member) {
+      ASSERT_FALSE(read_block(1).ok());
       set.run_for(kLongFaultDuration);
+    } else {
+      set.complete_scrub();
     }
     ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
   }

@@ -1,8 +1,8 @@
 // Media errors that the controller infers from reads that hang or end the session.
 #include <gtest/gtest.h>
 
+#include "simulator/discard_bad_blocks.h"
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -105,41 +105,53 @@ INSTANTIATE_TEST_SUITE_P(Kinds, RefusedBlocksTest,
 
 // The retries of the blocks that stay unreadable end the first member's session repeatedly.
 TEST(RefusedBlockTest, DiscardKeepsTheReadableRowsOfAFlappingDisk) {
-  expect_known_bug("a readable row was discarded", [] {
-    TestSet set(4, 2);
-    VolumeModel& volume = set.create_full_volume();
-    const Duration absence_timeout = set.get_cluster().get_options().engine.absence_timeout;
-    std::vector<std::pair<uint64_t, uint64_t>> blocks;  // Of the volume and of the disk.
-    for (uint64_t block = 0; blocks.size() < 24; ++block) {
-      if (const Home home = set.find_home(volume, block); home.member_index == 0)
-        blocks.emplace_back(block, home.disk_block);
-    }
-    const ReadFault io_error{.kind = ReadFault::Kind::kIoError, .is_cleared_by_write = false};
-    for (const auto& [block, disk_block] : blocks) {
-      set.get_disk(0).add_read_fault(disk_block, 1, io_error);
-      for (const uint32_t member : {1, 2})
-        set.get_disk(member).add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
-    }
-    for (int round = 0; round < 40; ++round) {
-      for (const auto& [block, disk_block] : blocks) set.read_blocks(volume, block).IgnoreError();
-      set.run_for(absence_timeout);
-    }
-    set.wait_for_member_state(0, MemberState::kInSync);
-    set.get_disk(0).clear_read_faults();
-    for (size_t index = 0; index < blocks.size(); index += 2)
-      set.get_disk(0).add_read_fault(blocks[index].second, 1, io_error);
-    uint64_t next_row = 0;
-    do {
-      const Result<DiscardProgress> progress =
-          set.call(set.get_controller().discard_bad_blocks("", next_row, DistrustedBlockChoice::kKeep));
-      next_row = progress.ok() ? progress->next_row : 0;
-    } while (next_row != 0);
-    for (const uint32_t member : {0, 1, 2}) set.get_disk(member).clear_read_faults();
-    set.restart_controller();
-    set.run_for(40 * absence_timeout);
-    for (size_t index = 1; index < blocks.size(); index += 2)
-      EXPECT_EQ(set.read_blocks(volume, blocks[index].first), Status()) << "a readable row was discarded";
-  });
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Duration absence_timeout = set.get_cluster().get_options().engine.absence_timeout;
+  std::vector<std::pair<uint64_t, uint64_t>> blocks;  // Of the volume and of the disk.
+  for (uint64_t block = 0; blocks.size() < 24; ++block) {
+    if (const Home home = set.find_home(volume, block); home.member_index == 0)
+      blocks.emplace_back(block, home.disk_block);
+  }
+  const ReadFault io_error{.kind = ReadFault::Kind::kIoError, .is_cleared_by_write = false};
+  for (const auto& [block, disk_block] : blocks) {
+    set.get_disk(0).add_read_fault(disk_block, 1, io_error);
+    for (const uint32_t member : {1, 2})
+      set.get_disk(member).add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
+  }
+  for (int round = 0; round < 40; ++round) {
+    for (const auto& [block, disk_block] : blocks) set.read_blocks(volume, block).IgnoreError();
+    set.run_for(absence_timeout);
+  }
+  set.wait_for_member_state(0, MemberState::kInSync);
+  set.get_disk(0).clear_read_faults();
+  for (size_t index = 0; index < blocks.size(); index += 2)
+    set.get_disk(0).add_read_fault(blocks[index].second, 1, io_error);
+  const DiscardProgress progress = discard_bad_blocks(set);
+  EXPECT_EQ(progress.discarded_row_count, blocks.size() / 2);
+  for (const uint32_t member : {0, 1, 2}) set.get_disk(member).clear_read_faults();
+  set.restart_controller();
+  set.run_for(40 * absence_timeout);
+  for (size_t index = 0; index < blocks.size(); ++index)
+    EXPECT_EQ(set.read_blocks(volume, blocks[index].first).ok(), index % 2 == 1) << "index=" << index;
+}
+
+TEST(RefusedBlockTest, DiscardKeepsARowWhoseMarkedBlockIsOnAnAbsentMember) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  for (const uint32_t distance : {0, 1, 2})
+    set.get_disk((home.member_index + distance) % 6).add_read_fault(home.disk_block, 1, {.is_cleared_by_write = false});
+  ASSERT_FALSE(set.read_blocks(volume, 0).ok());
+  set.wait_until([](const SetStatus& status) { return status.bad_block_count != 0; });
+  set.remove_member(home.member_index);
+  set.get_disk(home.member_index).clear_read_faults();
+  const DiscardProgress progress = discard_bad_blocks(set);
+  EXPECT_EQ(progress.discarded_row_count, 0);
+  EXPECT_EQ(progress.blocked_row_count, 1);
+  set.get_disk(home.member_index).power_on();
+  set.run_for(1s);
+  EXPECT_EQ(set.read_blocks(volume, 0), Status());
 }
 
 TEST(RefusedBlockTest, IsRepairedAlthoughNoReadHasBeenRefused) {

@@ -45,6 +45,19 @@ bool has_more_content(const Layout& layout, const CatalogStore& store, const Cat
   return false;
 }
 
+// Whether a member with marked blocks in `rows` has been without a session at any time since `session_ids`. The errors
+// of those blocks may have ended.
+bool has_unread_marked_blocks(const Array& array, RowRange rows, std::span<const SessionId> session_ids) {
+  for (const uint32_t member : array.context.layout.get_all_members()) {
+    const SessionId session_id = array.sessions.get_session_id(member);
+    if ((session_id == kNoSession || session_id != session_ids[member]) &&
+        array.validity.count_marks(member, RowMark::kRepairable, rows) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void end_term(Context& context) {
   context.emit_event(EventSeverity::kWarning, "catalog_recovered",
                      "the catalog is readable again; term {} ends, so that the next one loads it", context.term);
@@ -61,7 +74,10 @@ Task<Status> confirm_catalog_loss(Array& array, Lane& lane, const CatalogStore& 
   const std::function<bool(uint64_t)> is_needed = [&](uint64_t row) {
     return row < end_row || (array.checksums.exists() && array.checksums.get_geometry().find_table_row(layout, row));
   };
-  co_await retry_refused_reads(array, lane.get_channels(), 0, is_needed, get_time() + context.options.io_timeout / 2);
+  RetriedRows retried;
+  while (retried.end_row < layout.get_row_count() && !retried.has_absent_member && !context.scope.is_stopped())
+    retried = co_await retry_refused_reads(array, lane.get_channels(), retried.end_row, is_needed, kNoDeadline);
+  const std::vector<SessionId> session_ids = array.sessions.list_session_ids();
   // The first load has windows read the rows that are in doubt, and those of the table with their entries.
   ECVOL_CO_RETURN_IF_ERROR(co_await CatalogStore(array, lane).load_blocks(get_time()));
   const TimePoint deadline = context.get_io_deadline();
@@ -78,7 +94,10 @@ Task<Status> confirm_catalog_loss(Array& array, Lane& lane, const CatalogStore& 
         "lost parts of the catalog are readable again, so nothing was given up; the controller loads the catalog "
         "again");
   }
-  if (!store.may_member_decide_doubt()) co_return Status{};
+  if (!store.may_member_decide_doubt() && !retried.has_absent_member &&
+      !has_unread_marked_blocks(array, {0, end_row}, session_ids)) {
+    co_return Status{};
+  }
   co_return absl::FailedPreconditionError(
       "an unreachable member may hold the lost parts of the catalog, so nothing was given up; bring every absent or "
       "offline member back, or replace it with 'ecvol disk replace'");

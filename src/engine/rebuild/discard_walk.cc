@@ -25,6 +25,23 @@ bool has_selected_unverifiable_row(const Array& array, const Walker::RowPredicat
          std::ranges::any_of(coverage.later_uncovered_rows, has_selected_row);
 }
 
+bool may_absent_member_supply_row(const Array& array, uint64_t row) {
+  for (const uint32_t member : array.context.layout.get_all_members() - array.sessions.get_connected_members()) {
+    if (array.validity.is_block_current(member, row)) return true;
+  }
+  return false;
+}
+
+// A member whose reads fail may lose its session at any time, which would fail the window. Its own repair writes it.
+BitMask select_target_members(const Array& array) {
+  const BitMask connected_members = array.sessions.get_connected_members();
+  BitMask members;
+  for (const uint32_t member : connected_members) {
+    if (array.sessions.get_activity(member).failed_reads.is_empty()) members.insert(member);
+  }
+  return members.is_empty() ? connected_members : members;
+}
+
 // The rewrite of a volume's rows may wait for the checksum log, so its window must fence no row of the table.
 void keep_rows_of_first_kind(const Array& array, std::vector<uint64_t>& rows) {
   if (rows.empty() || !array.checksums.exists()) return;
@@ -73,14 +90,19 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   const TimePoint deadline = get_time() + context_.options.io_timeout / 2;
   DiscardProgress progress;
   const RowPredicate is_selected = selection ? selection : [](uint64_t) { return true; };
-  const uint64_t end_row =
-      co_await retry_refused_reads(array_, workers_.front()->get_channels(), first_row, is_selected, deadline);
+  // A row that has been given up needs no retry, although its sectors may stay unreadable.
+  const RowPredicate needs_retry = [&](uint64_t row) {
+    return is_selected(row) &&
+           (array_.undetermined_rows.contains(row) || !validity_.get_invalid_members(row).is_empty());
+  };
+  const RetriedRows retried =
+      co_await retry_refused_reads(array_, workers_.front()->get_channels(), first_row, needs_retry, deadline);
+  const uint64_t end_row = retried.end_row;
   if (first_row == 0) progress.blocked_row_count = co_await release_undetermined_rows(is_selected);
   // The windows may need space in the checksum log.
   for (const uint64_t row : selection ? std::vector<uint64_t>() : array_.checksums.get_blocking_rows()) {
-    const BitMask valid_members = context_.layout.get_all_members() - validity_.get_invalid_members(row);
     // An unreachable member may complete the row (A5), which its window then counts as blocked.
-    if (array_.sessions.get_connected_members().contains_all(valid_members)) array_.checksums.discard_table_row(row);
+    if (!may_absent_member_supply_row(array_, row)) array_.checksums.discard_table_row(row);
   }
   // Without a spare block, the rebuild would give every row without entries lost marks.
   if (!selection && array_.checksums.exists() &&
@@ -91,9 +113,10 @@ Task<Result<DiscardProgress>> Walker::discard_bad_blocks(uint64_t first_row, Row
   WindowJob job{.is_repair = true,
                 .is_discard = true,
                 .distrusted_choice = distrusted_choice,
-                .rewrite_rows = std::move(rewrite_rows)};
+                .rewrite_rows = std::move(rewrite_rows),
+                .failed_retries = &retried.failed_slots};
   std::vector<uint64_t> generations;
-  for (const uint32_t member : context_.layout.get_all_members()) {
+  for (const uint32_t member : select_target_members(array_)) {
     if (const std::optional<WindowTarget> target = get_target(member)) {
       job.targets.push_back(*target);
       generations.push_back(validity_.get_generation(member));

@@ -35,6 +35,11 @@ class Window {
   Task<> read_rows(BitMask failed_members);
   Task<> start_round(BitMask failed_members);
   bool needs_every_block(const Row& row) const;
+  // The suspect blocks that a discard has failed to read before this window, which does not read them again.
+  BitMask find_failed_retries(const WindowRow& blocks) const;
+  // The suspect blocks for which a discard's window has no answer of the disk: it is disconnected, or the read was
+  // refused (S6). Their errors may have ended, so they count as those of an unreachable member (A5).
+  BitMask find_untried_positions(const WindowRow& blocks) const;
   // Returns the blocks to read if there is no verdict yet.
   BitMask try_verify_row(Row& row, const WindowRow& blocks);
   // Returns the members that some row needs.

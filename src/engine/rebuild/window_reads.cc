@@ -99,6 +99,25 @@ bool Window::needs_every_block(const Row& row) const {
   return row.checksums->check != RowCheck::kUnused && (!row.checksums->can_verify() || row.checksums->is_unconverted);
 }
 
+BitMask Window::find_failed_retries(const WindowRow& blocks) const {
+  if (job_.failed_retries == nullptr || !job_.failed_retries->contains(blocks.row)) return {};
+  const BitMask members = job_.failed_retries->at(blocks.row) & layout_.get_all_members();
+  return layout_.get_positions(blocks.row, members) & blocks.suspect;
+}
+
+BitMask Window::find_untried_positions(const WindowRow& blocks) const {
+  if (!job_.is_discard) return {};
+  BitMask positions = (blocks.suspect & blocks.disconnected) - blocks.unreadable;
+  for (const uint32_t position : blocks.unreadable) {
+    const FailedReads& failed_reads =
+        array_.sessions.get_activity(layout_.get_member(blocks.row, position)).failed_reads;
+    if (failed_reads.get_state({layout_.get_row_offset(blocks.row), kBlockSize}, get_time()) !=
+        FailedReads::State::kNormal)
+      positions.insert(position);
+  }
+  return positions;
+}
+
 BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   const BitMask stored_data = layout_.get_data_positions() - blocks.published;
   RowEvidence& evidence = row.evidence;
@@ -107,7 +126,8 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
               .lost = array_.get_marked_positions(row.row, stored_data, RowMark::kLost),
               .published = blocks.published,
               .suspect = blocks.suspect};
-  const BitMask unread = blocks.get_unread_positions();
+  const BitMask failed_retries = find_failed_retries(blocks);
+  const BitMask unread = blocks.get_unread_positions() - failed_retries;
   if (needs_every_block(row) && !(unread & blocks.valid).is_empty()) return unread & blocks.valid;
   evidence.contradicted = array_.get_marked_positions(row.row, evidence.lost, RowMark::kContradicted);
   row.unproven = array_.get_marked_positions(row.row, evidence.lost, RowMark::kUnproven);
@@ -120,7 +140,7 @@ BitMask Window::try_verify_row(Row& row, const WindowRow& blocks) {
   }
   for (const uint32_t position : blocks.present) evidence.blocks[position] = blocks.blocks[position].data();
   row.unreadable = blocks.unreadable - blocks.present;
-  row.unread = blocks.valid - blocks.present;
+  row.unread = (blocks.valid | (find_untried_positions(blocks) - failed_retries)) - blocks.present;
   row.mirrored = blocks.mirrored & blocks.present;
   evidence.doubtful = evidence.suspect - array_.get_marked_positions(row.row, evidence.suspect, RowMark::kUnreadable);
   row.has_readable_blocks = !unread.is_empty();

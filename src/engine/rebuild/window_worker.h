@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -46,6 +47,8 @@ struct WindowJob {
   bool is_discard = false;
   DistrustedBlockChoice distrusted_choice = DistrustedBlockChoice::kKeep;
   RowRewriter rewrite_rows;  // For a discard.
+  // For a discard, RetriedRows::failed_slots. It outlives the windows.
+  const std::map<uint64_t, BitMask>* failed_retries = nullptr;
 };
 
 struct WindowResult {
