@@ -34,8 +34,9 @@ def read_tagged_member(reader):
     return reader.read_record(
         "disk_uuid confirmed cursor address", "is_out_of_sync is_rebuilding is_offline has_lost_fragments",
         "media_error_count checksum_error_count", "serial_number", "model drive_slot",
-        "is_copy_declined has_abandoned_copy", "role mirrored_member", "server rack",
+        "is_copy_declined has_abandoned_copy", "role mirrored_member", "server rack", "defective_rows",
         disk_uuid=FieldReader.read_pair, confirmed=FieldReader.read_pair,
+        defective_rows=make_list_reader(FieldReader.read_int),
         **dict.fromkeys(["address", "serial_number", "model", "drive_slot", "server", "rack"],
                         FieldReader.read_bytes))
 
@@ -71,7 +72,7 @@ def read_tagged_checkpoint(reader):
         "journals", "journal_region", "state_log_length state_log_crc state_log_snapshot_length", "has_bad_blocks",
         "scrub", "spare_addresses", "checksums", "lineage", "former_drives", "spare_drives",
         "log_indexes", "hash_secret", "pending_switches", "previous_disks", "controller_rank hears_no_client",
-        "awaits_late_members", "refuted_term", "failing_members",
+        "awaits_late_members", "refuted_term", "failing_members", "unverified_sections",
         id=FieldReader.read_pair, slots=make_list_reader(read_tagged_member), journals=read_journal_states,
         journal_region=read_tagged_region, scrub=lambda values: values.read_ints(7),
         spare_addresses=make_list_reader(FieldReader.read_bytes), checksums=read_tagged_checksums,

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -29,34 +28,58 @@ class FailedRepairTest : public testing::Test {
 };
 
 TEST_F(FailedRepairTest, ScrubReportsALostRepairAfterARestart) {
-  expect_known_bug("the scrub has succeeded", [&] {
-    disk.get_media().flip_bits(home.disk_block);
-    disk.set_write_fault_function([&](const OperationInfo&, uint64_t disk_block) {
-      return disk_block == home.disk_block ? WriteFault{WriteFault::Kind::kLost} : WriteFault{};
-    });
-    complete_scrub_across_restart();
-    EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 1) << "the scrub has succeeded";
+  disk.get_media().flip_bits(home.disk_block);
+  disk.set_write_fault_function([&](const OperationInfo&, uint64_t disk_block) {
+    return disk_block == home.disk_block ? WriteFault{WriteFault::Kind::kLost} : WriteFault{};
   });
+  complete_scrub_across_restart();
+  EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 1) << "the scrub has succeeded";
 }
 
 TEST_F(FailedRepairTest, MemberIsStillFailingAfterARestart) {
-  expect_known_bug("the defect is not reported", [&] {
-    disk.add_read_fault(home.disk_block, 1, {.is_cleared_by_write = false});
-    set.complete_scrub();
-    ECVOL_CHECK(!set.get_status().members[home.member_index].failure_symptom.empty());
-    set.restart_controller();
-    set.run_for(1s);
-    EXPECT_NE(set.get_status().members[home.member_index].failure_symptom, "") << "the defect is not reported";
-  });
+  disk.add_read_fault(home.disk_block, 1, {.is_cleared_by_write = false});
+  set.complete_scrub();
+  ECVOL_CHECK(!set.get_status().members[home.member_index].failure_symptom.empty());
+  set.restart_controller();
+  set.run_for(1s);
+  EXPECT_NE(set.get_status().members[home.member_index].failure_symptom, "") << "the defect is not reported";
 }
 
 TEST_F(FailedRepairTest, ScrubCountsNoUnreadableJournalBlockAsRepaired) {
-  expect_known_bug("the unreadable block counts as repaired", [&] {
-    const uint64_t disk_block = set.get_cluster().get_layout().journal_offset / kBlockSize;
-    disk.add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
-    set.complete_scrub();
-    EXPECT_EQ(set.get_status().scrub.repaired_block_count, 0) << "the unreadable block counts as repaired";
-  });
+  const uint64_t disk_block = set.get_cluster().get_layout().journal_offset / kBlockSize;
+  disk.add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().scrub.repaired_block_count, 0) << "the unreadable block counts as repaired";
+  EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 1);
+}
+
+TEST_F(FailedRepairTest, ScrubReportsAnUnreadableBlockAfterARestart) {
+  disk.add_read_fault(home.disk_block, 1, {.is_cleared_by_write = false});
+  complete_scrub_across_restart();
+  EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 1);
+  EXPECT_EQ(set.get_status().scrub.repaired_block_count, 0);
+}
+
+TEST_F(FailedRepairTest, ScrubCountsASuccessfulRepairAfterARestart) {
+  disk.get_media().flip_bits(home.disk_block);
+  complete_scrub_across_restart();
+  EXPECT_EQ(set.get_status().scrub.corrupt_row_count, 0);
+  EXPECT_EQ(set.get_status().scrub.repaired_block_count, 1);
+}
+
+TEST_F(FailedRepairTest, MemberStopsFailingWhenItsStoredDefectEnds) {
+  disk.add_read_fault(home.disk_block, 1, {.is_cleared_by_write = false});
+  set.complete_scrub();
+  set.restart_controller();
+  disk.clear_read_faults();
+  set.wait_until([&](const SetStatus& status) { return status.tolerated_failure_count == 2; });
+}
+
+TEST_F(FailedRepairTest, ScrubReportsAnUnreadableSuperblock) {
+  disk.add_read_fault(0, 1, {.is_cleared_by_write = false});
+  set.complete_scrub();
+  EXPECT_EQ(set.get_status().scrub.repaired_block_count, 0);
+  EXPECT_NE(set.get_status().scrub.corrupt_row_count, 0);
 }
 
 }  // namespace

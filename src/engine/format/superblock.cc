@@ -82,6 +82,7 @@ void remove_descriptions(Superblock& superblock) {
   Checkpoint& checkpoint = superblock.checkpoint;
   const auto remove_description = [](MemberRecord& record) {
     record.model = record.drive_slot = record.server = record.rack = "";
+    record.defective_rows.clear();
   };
   std::ranges::for_each(checkpoint.slots, remove_description);
   std::ranges::for_each(checkpoint.pending_switches, remove_description, &SwitchRecord::outgoing_disk);

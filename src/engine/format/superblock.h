@@ -37,6 +37,7 @@ inline constexpr uint32_t kSupportedFeatureMask =
 inline constexpr size_t kMaxAddressLength = 255;
 inline constexpr size_t kMaxSpareCount = 8;
 inline constexpr size_t kMaxPreviousDiskCount = 8;
+inline constexpr size_t kMaxStoredDefectCount = 16;
 
 struct Uuid {
   uint64_t high = 0;
@@ -81,6 +82,8 @@ struct MemberRecord {
   // As the disk server of the last session has reported them.
   std::string server{};
   std::string rack{};
+  // The first kMaxStoredDefectCount rows whose block is unreadable although it was written again.
+  std::vector<uint64_t> defective_rows{};
 
   // A former disk is often dead or hung, so only its own connection attempts wait for it.
   bool has_active_role() const { return role == SlotRole::kPrimary || role == SlotRole::kCopyTarget; }
@@ -93,6 +96,7 @@ struct MemberRecord {
     archive.visit_ignorable(6, self.is_copy_declined, self.has_abandoned_copy);
     archive.visit_required(7, self.role, self.mirrored_member);
     archive.visit_ignorable(8, self.server, self.rack);
+    archive.visit_ignorable(9, self.defective_rows);
   }
 };
 
@@ -188,6 +192,8 @@ struct ScrubRecord {
   uint64_t start_unix_seconds = 0;
   uint64_t repaired_block_count = 0;
   uint64_t corrupt_row_count = 0;
+  // A bit for each 64th of the rows that has repairs which are not verified yet. It has a tag of its own.
+  uint64_t unverified_sections = 0;
 
   static void visit_fields(auto& self, auto& archive) {
     archive(self.is_started, self.is_paused, self.cursor, self.completed_count, self.start_unix_seconds,
@@ -254,6 +260,7 @@ struct Checkpoint {
     archive.visit_ignorable(22, self.awaits_late_members);
     archive.visit_required(23, self.refuted_term);
     archive.visit_ignorable(24, self.failing_members);
+    archive.visit_ignorable(25, self.scrub.unverified_sections);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();

@@ -6,7 +6,7 @@
 
 namespace ecvol {
 
-// One thread at a time changes it, and any thread reads it. It is not stored.
+// One thread at a time changes it, and any thread reads it. A checkpoint stores only the first defective rows.
 struct DefectList {
   explicit DefectList(uint64_t row_count) : unconfirmed_rows(row_count), defective_rows(row_count) {}
 

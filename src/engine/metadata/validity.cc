@@ -484,7 +484,11 @@ std::vector<uint8_t> Validity::take_changes(Checkpoint& checkpoint) {
         checkpoint.checksums.geometry.exists() ? get_distrusted_members() : BitMask{};
     // A takeover without a readable log forgets the rows of every mirror.
     checkpoint.has_bad_blocks = count_damage_marks(layout_.get_member_count()) != 0;
-    for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) checkpoint.slots[slot].cursor = get_cursor(slot);
+    for (uint32_t slot = 0; slot < checkpoint.slots.size(); ++slot) {
+      checkpoint.slots[slot].cursor = get_cursor(slot);
+      checkpoint.slots[slot].defective_rows =
+          get_defects(slot).defective_rows.list_rows({0, layout_.get_row_count()}, kMaxStoredDefectCount);
+    }
     checkpoint.log_indexes.clear();
     for (uint32_t slot = 0; slot < slots_.size(); ++slot)
       checkpoint.log_indexes.push_back(get_mark_set(slot, RowMark::kDirty).log_index);
@@ -584,6 +588,10 @@ bool Validity::decode_state(const Checkpoint& checkpoint, Bytes log) {
     slots_[slot].cursor = slot < checkpoint.slots.size() ? checkpoint.slots[slot].cursor : 0;
     visit_marked_rows(get_marked_rows(slot, RowMark::kUnreadable),
                       [&](uint64_t row) { slots_[slot].defects.load()->add_media_error(row); });
+    for (const uint64_t row :
+         slot < checkpoint.slots.size() ? checkpoint.slots[slot].defective_rows : std::vector<uint64_t>()) {
+      if (row < layout_.get_row_count()) slots_[slot].defects.load()->add_failed_read_back(row);
+    }
     update_summary(slot);
   }
   for (const uint32_t slot : checkpoint.list_slots(SlotRole::kCopyTarget) | checkpoint.list_slots(SlotRole::kFormer))

@@ -4,6 +4,45 @@
 #include "engine/rebuild/walker.h"
 
 namespace ecvol {
+namespace {
+
+constexpr uint64_t kSectionCount = 64;  // The bits of ScrubRecord::unverified_sections.
+
+uint64_t get_section_row_count(const Layout& layout) {
+  return divide_rounding_up(layout.get_row_count(), kSectionCount);
+}
+
+RowRange get_section_rows(const Layout& layout, uint32_t section) {
+  const uint64_t row_count = get_section_row_count(layout);
+  return {std::min(layout.get_row_count(), section * row_count),
+          std::min(layout.get_row_count(), (section + 1) * row_count)};
+}
+
+// The sections that overlap `rows`, which is not empty.
+BitMask find_sections(const Layout& layout, RowRange rows) {
+  BitMask sections;
+  for (uint64_t section = rows.begin / get_section_row_count(layout);
+       section <= (rows.end - 1) / get_section_row_count(layout); ++section) {
+    sections.insert(section);
+  }
+  return sections;
+}
+
+// Any allocated row of a section may have the repair of an earlier term.
+void add_unverified_rows(const Array& array, const ScrubRecord& scrub, RowSet& repaired_rows) {
+  const Layout& layout = array.context.layout;
+  for (const uint32_t section : BitMask{scrub.unverified_sections}) {
+    const RowRange rows = get_section_rows(layout, section);
+    for (uint64_t row = rows.begin; row < rows.end;) {
+      const RowRange part{row, std::min(rows.end, round_up(row + 1, layout.get_extent_row_count()))};
+      if (array.get_extent_state(row / layout.get_extent_row_count()) == ExtentState::kAllocated)
+        repaired_rows.insert_range(part);
+      row = part.end;
+    }
+  }
+}
+
+}  // namespace
 
 bool Walker::can_scrub() const {
   const ScrubRecord& scrub = membership_.get_scrub_record();
@@ -97,28 +136,36 @@ Task<bool> Walker::wait_for_repairs(std::function<bool()> is_cancelled) {
 }
 
 Task<std::optional<uint64_t>> Walker::count_lost_repairs() {
-  uint64_t wrong_count = 0;
-  bool is_complete = true;
-  const RowRange all_rows{0, context_.layout.get_row_count()};
-  if (repaired_rows_.is_empty()) co_return wrong_count;
-  WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [&](const WindowPipeline::Window& window) {
-    handle_findings(window.result);
-    wrong_count += window.result.wrong_rows.size();
-    return is_complete &= !window.result.has_unreachable_member;
-  });
-  for (RowRange range = all_rows; is_complete;) {
-    std::vector<uint64_t> rows = repaired_rows_.list_rows(range, pacer_.get_window_row_count());
-    if (rows.empty()) break;
-    range.begin = rows.back() + 1;
-    if (!can_scrub() || !co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) is_complete = false;
-    if (!is_complete) break;
-    auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
-    pipeline.add_window(std::move(fence), std::move(rows), false);
+  ScrubRecord& scrub = membership_.get_scrub_record();
+  const uint64_t cancelled_count = cancelled_scrub_count_;
+  uint64_t total_count = 0;
+  for (const uint32_t section : BitMask{scrub.unverified_sections}) {
+    uint64_t wrong_count = 0;
+    bool is_complete = true;
+    WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [&](const WindowPipeline::Window& window) {
+      handle_findings(window.result);
+      wrong_count += window.result.wrong_rows.size();
+      return is_complete &= !window.result.has_unreachable_member;
+    });
+    for (RowRange range = get_section_rows(context_.layout, section); is_complete;) {
+      std::vector<uint64_t> rows = repaired_rows_.list_rows(range, pacer_.get_window_row_count());
+      if (rows.empty()) break;
+      range.begin = rows.back() + 1;
+      if (!can_scrub() || !co_await pipeline.wait_for_turn(rows.size() * kBlockSize)) is_complete = false;
+      if (!is_complete) break;
+      auto fence = std::make_unique<RowLocks::Fence>(array_.locks, RowRange{rows.front(), rows.back() + 1}, rows);
+      pipeline.add_window(std::move(fence), std::move(rows), false);
+    }
+    co_await pipeline.finish_windows();
+    if (!is_complete || context_.scope.is_stopped() || cancelled_scrub_count_ != cancelled_count)
+      co_return std::nullopt;
+    scrub.repaired_block_count -= std::min(scrub.repaired_block_count, wrong_count);
+    scrub.corrupt_row_count += wrong_count;
+    scrub.unverified_sections &= ~BitMask::make_single(section).bits;
+    total_count += wrong_count;
   }
-  co_await pipeline.finish_windows();
-  if (!is_complete) co_return std::nullopt;
-  repaired_rows_.erase_range(all_rows);
-  co_return wrong_count;
+  repaired_rows_.erase_range({0, context_.layout.get_row_count()});
+  co_return total_count;
 }
 
 Task<bool> Walker::advance_scrub() {
@@ -129,12 +176,19 @@ Task<bool> Walker::advance_scrub() {
   ScrubRecord& scrub = membership_.get_scrub_record();
   const uint64_t first_row = scrub.cursor;
   validity_.set_scrub_cursor(first_row);
+  if (repaired_rows_.is_empty()) add_unverified_rows(array_, scrub, repaired_rows_);
   WindowPipeline pipeline(array_, pacer_, workers_, {.is_scrub = true}, [&](const WindowPipeline::Window& window) {
     handle_findings(window.result);
     if (is_cancelled()) return false;
     scrub.repaired_block_count += window.result.repaired_block_count;
     scrub.corrupt_row_count += window.result.corrupt_row_count;
     for (const uint64_t row : window.result.wrong_rows) repaired_rows_.insert_range({row, row + 1});
+    if (window.result.repaired_block_count != 0) {
+      const RowRange range = window.fence->get_range();
+      scrub.unverified_sections |= find_sections(context_.layout, range).bits;
+      // This term reads the repairs of media errors back by itself. One row tells a later pass that it has set the bit.
+      repaired_rows_.insert_range({range.begin, range.begin + 1});
+    }
     // A member that was missing has not been verified.
     if (window.result.has_unreachable_member || !membership_.get_lost_members().is_empty() ||
         context_.scope.is_stopped()) {
@@ -164,21 +218,30 @@ Task<bool> Walker::advance_scrub() {
   co_await pipeline.finish_windows();
   if (is_cancelled()) co_return true;
   if (scrub.cursor < row_count) co_return scrub.cursor != first_row;
-  const std::optional<uint64_t> repaired_count = co_await scrub_regions_([this] { return can_scrub(); });
-  if (!repaired_count) co_return false;
-  scrub.repaired_block_count += *repaired_count;
+  // The journals and the metadata are scrubbed twice if they have damage. What the second pass finds is not repaired.
+  std::array<uint64_t, 2> damaged_counts{};
+  for (uint64_t& damaged_count : damaged_counts) {
+    const std::optional<uint64_t> journal_count = co_await scrub_regions_([this] { return can_scrub(); });
+    if (!journal_count) co_return false;
+    const uint64_t metadata_count = co_await array_.checkpointer.scrub_metadata();
+    damaged_count = *journal_count + metadata_count;
+    if (damaged_count == 0) break;
+  }
+  if (is_cancelled()) co_return true;
+  scrub.repaired_block_count += damaged_counts[0] - std::min(damaged_counts[0], damaged_counts[1]);
 
-  const uint64_t repaired_metadata_count = co_await array_.checkpointer.scrub_metadata();
-  scrub.repaired_block_count += repaired_metadata_count;
   if (!co_await wait_for_repairs(is_cancelled)) co_return is_cancelled();
+  const bool has_unverified_repairs = scrub.unverified_sections != 0;
+  const std::optional<uint64_t> lost_repair_count = co_await count_lost_repairs();
+  if (!lost_repair_count) co_return is_cancelled();
+  // Those reads find the media errors again that an earlier term has failed to repair.
+  if (has_unverified_repairs && !co_await wait_for_repairs(is_cancelled)) co_return is_cancelled();
   uint64_t unrepaired_count = count_pending_repairs();
   for (const uint32_t member : context_.layout.get_all_members())
     unrepaired_count += validity_.get_defects(member).defective_rows.get_count();
-  const std::optional<uint64_t> lost_repair_count = co_await count_lost_repairs();
-  if (!lost_repair_count || is_cancelled()) co_return is_cancelled();
-  unrepaired_count += *lost_repair_count;
   scrub.repaired_block_count -= std::min(scrub.repaired_block_count, unrepaired_count);
-  scrub.corrupt_row_count = std::max(scrub.corrupt_row_count, unrepaired_count);
+  scrub.corrupt_row_count =
+      std::max(scrub.corrupt_row_count, unrepaired_count + *lost_repair_count) + damaged_counts[1];
   // The scrub has not verified the bad blocks, for which alone the distrust matters.
   if (scrub.corrupt_row_count == 0 && validity_.count_bad_blocks() == 0 && co_await verify_suspected_rows())
     validity_.trust_scrubbed_members();

@@ -55,7 +55,7 @@ TEST_F(SuperblockTest, FitsItsSlotWithEveryFieldAtItsMaximum) {
       .journals = std::vector(2 * kMaxLaneCount, JournalState{kMax, kMax, kMax, kMax, kMax, kMax}),
       .state_log_length = layout.get_state_log_size(),
       .state_log_crc = UINT32_MAX,
-      .scrub = {true, true, cursor, kMax, kMax, kMax, kMax},
+      .scrub = {true, true, cursor, kMax, kMax, kMax, kMax, kMax},
       .spare_addresses = std::vector(kMaxSpareCount, address)};
   Checkpoint& checkpoint = superblock.checkpoint;
   for (uint32_t slot = layout.get_log_index_count(); slot-- > 0;) checkpoint.log_indexes.push_back(slot);
@@ -109,7 +109,7 @@ Superblock make_largest_superblock(size_t address_length, size_t table_run_count
       .state_log_length = layout.get_state_log_size(),
       .state_log_crc = UINT32_MAX,
       .state_log_snapshot_length = layout.get_state_log_size(),
-      .scrub = {true, true, row, kTerm, UINT32_MAX, row, row},
+      .scrub = {true, true, row, kTerm, UINT32_MAX, row, row, UINT64_MAX},
       .spare_addresses = std::vector(kMaxSpareCount, address),
       .former_drives = std::vector(8, drive),
       .spare_drives = std::vector(kMaxSpareCount, drive),
