@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -76,36 +75,79 @@ TEST_F(SlowMemberDamageTest, MemberIsKeptBesideBlocksThatNoWriteRepairs) {
 }
 
 TEST_F(SlowMemberDamageTest, RestartLosesNoWriteToBlocksThatNoWriteRepairs) {
-  expect_known_bug("an acknowledged write is lost", [&] {
-    add_media_errors(/*is_cleared_by_write=*/false);
-    set_.complete_scrub();
-    set_.run_for(1s);
-    set_.restart_controller();
-    set_.wait_for_state(SetState::kHealthy);
-    set_.remove_member(0);
-    delay_home_writes();
-    // Writes of whole rows read no old block, which would find the errors again.
-    for (int round = 0; round < 20; ++round) {
-      set_.require_ok(set_.write_blocks(volume_, 0, 64));
-      set_.run_for(absence_timeout_ / 2);
+  add_media_errors(/*is_cleared_by_write=*/false);
+  set_.complete_scrub();
+  set_.run_for(1s);
+  set_.restart_controller();
+  set_.wait_for_state(SetState::kHealthy);
+  set_.remove_member(0);
+  delay_home_writes();
+  // Writes of whole rows read no old block, which would find the errors again.
+  for (int round = 0; round < 20; ++round) {
+    set_.require_ok(set_.write_blocks(volume_, 0, 64));
+    set_.run_for(absence_timeout_ / 2);
+  }
+  set_.get_disk(kSlowMember).set_delay_function(nullptr);
+  set_.run_for(40 * absence_timeout_);
+  for (const uint64_t block : damaged_blocks_)
+    EXPECT_EQ(set_.read_blocks(volume_, block), Status()) << "an acknowledged write is lost";
+}
+
+// No read has found the sectors. Writes of whole rows read no old block.
+TEST_F(SlowMemberDamageTest, EvictionLosesNoWriteToUnknownBlocksThatNoWriteRepairs) {
+  add_media_errors(/*is_cleared_by_write=*/false);
+  set_.remove_member(0);
+  delay_home_writes();
+  for (int round = 0; round < 20; ++round) {
+    set_.require_ok(set_.write_blocks(volume_, 0, 64));
+    set_.run_for(absence_timeout_ / 2);
+  }
+  set_.get_disk(kSlowMember).set_delay_function(nullptr);
+  set_.run_for(40 * absence_timeout_);
+  EXPECT_GT(set_.get_status().counters.at("evictions"), 0);
+  expect_no_loss();
+}
+
+// The slow member has the row's only parity, which a destage would omit before the home writer gets it.
+TEST(SlowParityMemberTest, EvictionDelaysNoWriteAndLosesNoneToABlockThatNoWriteRepairs) {
+  for (const bool is_defect_known : {false, true}) {
+    SCOPED_TRACE(is_defect_known);
+    TestSet set(3, 1);
+    VolumeModel& volume = set.create_full_volume();
+    const Duration absence_timeout = set.get_cluster().get_options().engine.absence_timeout;
+    const Layout layout = read_superblock(set.get_disk(0))->layout;
+    const Home home = set.find_home(volume, 0);
+    const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
+    const uint32_t slow_member = layout.get_member(row, layout.data_count);
+    set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.is_cleared_by_write = false});
+    if (is_defect_known) set.complete_scrub();
+    set.get_disk(slow_member).set_delay_function([&](const OperationInfo& operation) {
+      return operation.is_write() && set.is_in_stripe_area(operation) ? 9 * absence_timeout / 10 : Duration();
+    });
+    for (uint64_t block = 64; set.get_status().counters.at("evictions") == 0; block += 8) {
+      ASSERT_LT(block, 512) << "the slow member is kept";
+      set.require_ok(set.write_blocks(volume, block, 8));
+      set.run_for(absence_timeout / 8);
     }
-    set_.get_disk(kSlowMember).set_delay_function(nullptr);
-    set_.run_for(40 * absence_timeout_);
-    for (const uint64_t block : damaged_blocks_)
-      EXPECT_EQ(set_.read_blocks(volume_, block), Status()) << "an acknowledged write is lost";
-  });
+    set.run_for(absence_timeout / 4);
+    ASSERT_EQ(set.write_blocks(volume, 0), Status());
+    set.start_load();
+    set.run_for(10 * absence_timeout);
+    EXPECT_EQ(set.stop_load().error_count, 0);
+    set.get_disk(slow_member).set_delay_function(nullptr);
+    set.run_for(40 * absence_timeout);
+    set.verify_volumes();
+  }
 }
 
 TEST_F(SlowMemberDamageTest, MemberIsEvictedBesideDefectsInDifferentRows) {
-  expect_known_bug("the slow member is kept", [&] {
-    const std::vector<uint64_t> blocks = list_neighbor_blocks();
-    const uint64_t disk_block = set_.find_home(volume_, 256).disk_block;
-    set_.get_disk(0).add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
-    set_.get_disk(kDamagedMember).add_read_fault(disk_block + 1, 1, {.is_cleared_by_write = false});
-    set_.complete_scrub();
-    write_beside_slow_member(blocks);
-    EXPECT_GT(set_.get_status().counters.at("evictions"), 0) << "the slow member is kept";
-  });
+  const std::vector<uint64_t> blocks = list_neighbor_blocks();
+  const uint64_t disk_block = set_.find_home(volume_, 256).disk_block;
+  set_.get_disk(0).add_read_fault(disk_block, 1, {.is_cleared_by_write = false});
+  set_.get_disk(kDamagedMember).add_read_fault(disk_block + 1, 1, {.is_cleared_by_write = false});
+  set_.complete_scrub();
+  write_beside_slow_member(blocks);
+  EXPECT_GT(set_.get_status().counters.at("evictions"), 0) << "the slow member is kept";
 }
 
 TEST_F(SlowMemberDamageTest, EvictionVerifiesTheRowsOfQueuedWrites) {

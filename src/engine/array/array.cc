@@ -91,7 +91,7 @@ Array::Array(Context& shared_context, Sessions& shared_sessions, Validity& share
   // The disk that has left a slot may be in another one now. The member's other disks only get the writes again.
   const auto forward = [this](HomeWrites writes) { post_to_disks(std::move(writes)); };
   for (uint32_t slot = 0; slot < context.layout.get_slot_count(); ++slot) {
-    writers_.push_back(std::make_unique<HomeWriter>(context, sessions, validity, checkpointer, overlay,
+    writers_.push_back(std::make_unique<HomeWriter>(*this, context, sessions, validity, checkpointer, overlay,
                                                     verification_queue, *writer_channels[slot % writer_channels.size()],
                                                     slot, forward));
   }

@@ -18,9 +18,9 @@ constexpr size_t kMaxVerifiedRowCount = 4096;
 
 }  // namespace
 
-HomeWriter::HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer,
-                       Overlay& overlay, VerificationQueue& verification_queue, Channels& channels, uint32_t slot,
-                       std::function<void(HomeWrites)> forward)
+HomeWriter::HomeWriter(Array& array, Context& context, Sessions& sessions, Validity& validity,
+                       Checkpointer& checkpointer, Overlay& overlay, VerificationQueue& verification_queue,
+                       Channels& channels, uint32_t slot, std::function<void(HomeWrites)> forward)
     : context_(context),
       sessions_(sessions),
       validity_(validity),
@@ -29,7 +29,8 @@ HomeWriter::HomeWriter(Context& context, Sessions& sessions, Validity& validity,
       verification_queue_(verification_queue),
       channels_(channels),
       slot_(slot),
-      forward_(std::move(forward)) {
+      forward_(std::move(forward)),
+      omission_reader_(array, channels, slot, wake_) {
   context.scope.watch(wake_);
 }
 
@@ -191,6 +192,7 @@ void HomeWriter::restart_items(SessionId session_id) {
   const bool is_evicted = session_id == kNoSession && session_id_ == sessions_.get_statistics(slot_).evicted_session_id;
   session_id_ = session_id;
   has_reported_hold_ = false;
+  omission_reader_.forget_rows();
   round_sizer_.reset();
   for (std::list<Item>* items : {&written_, &flushed_}) {
     context_.counters.repeated_home_writes.add(items->size());
@@ -274,11 +276,31 @@ void HomeWriter::request_verifications() {
   for (Item& item : queued_) item.needs_verification = false;
 }
 
+void HomeWriter::start_omission_reads() {
+  if (!omission_reader_.can_start_reads()) return;
+  std::vector<uint64_t> rows;
+  for (auto item = queued_.begin(); item != queued_.end() && rows.size() < OmissionReader::kMaxRowCount; ++item) {
+    for (const HomeWrites::Write& write : item->content.writes) {
+      if (rows.size() < OmissionReader::kMaxRowCount && omission_reader_.needs_read(write.row))
+        rows.push_back(write.row);
+    }
+  }
+  omission_reader_.start_reads(std::move(rows));
+}
+
+bool HomeWriter::needs_omission_read(const HomeWrites& content) const {
+  return validity_.is_evicted(slot_) && std::ranges::any_of(content.writes, [&](const HomeWrites::Write& write) {
+           return omission_reader_.needs_read(write.row);
+         });
+}
+
 // An item that a damaged row needs stays until its lane has rejournaled the row, which may wait for later items.
 bool HomeWriter::omit_items() {
   bool is_holding_tail = false;
   request_verifications();
+  start_omission_reads();
   for (auto item = queued_.begin(); item != queued_.end() && !item->needs_verification;) {
+    if (needs_omission_read(item->content)) break;
     if (try_omit(item->content)) {
       context_.counters.omitted_home_writes.add(item->content.writes.size());
       item->content.report_flush(/*has_omission=*/true);

@@ -6,6 +6,7 @@
 #include <list>
 #include <memory>
 
+#include "engine/array/omission_reader.h"
 #include "engine/array/overlay.h"
 #include "engine/array/round_sizer.h"
 #include "engine/array/verification_queue.h"
@@ -52,8 +53,8 @@ struct HomeWrites {
 class HomeWriter {
  public:
   // `forward` gets the writes for a disk that has left the slot.
-  HomeWriter(Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer, Overlay& overlay,
-             VerificationQueue& verification_queue, Channels& channels, uint32_t slot,
+  HomeWriter(Array& array, Context& context, Sessions& sessions, Validity& validity, Checkpointer& checkpointer,
+             Overlay& overlay, VerificationQueue& verification_queue, Channels& channels, uint32_t slot,
              std::function<void(HomeWrites)> forward);
   Executor& get_executor() const { return channels_.get_executor(); }
   void start();
@@ -78,6 +79,8 @@ class HomeWriter {
   // Returns whether an item remains that a damaged row needs, and that stops the tails (A12).
   bool omit_items();
   void request_verifications();
+  void start_omission_reads();
+  bool needs_omission_read(const HomeWrites& content) const;
   bool is_needed_by_damaged_row(const HomeWrites& content) const;
   void update_tail_hold(bool is_holding);
   void report_held_write();
@@ -124,6 +127,7 @@ class HomeWriter {
   bool is_holding_tail_ = false;
   bool has_reported_hold_ = false;  // Since the last session.
   Notifier wake_;
+  OmissionReader omission_reader_;
 };
 
 }  // namespace ecvol

@@ -9,11 +9,13 @@
 namespace ecvol {
 namespace {
 
-// A member with a block that no write repairs counts as lost, because that block's row needs all the others (S7).
+// A row with a block that no write repairs may need the evicted member, whose write then stays in the journal (A12).
+// So a member counts as lost only if it has more such blocks than one record can hold rows (S7).
 bool can_tolerate_eviction(const MemberTable& table, uint32_t slot) {
   BitMask lost_members = table.sessions.get_lost_members() | BitMask::make_single(slot);
+  const uint64_t max_held_row_count = table.layout.get_max_record_block_count() / table.layout.get_member_count();
   for (const uint32_t member : table.layout.get_all_members()) {
-    if (!table.validity.get_defects(member).defective_rows.is_empty()) lost_members.insert(member);
+    if (table.validity.get_defects(member).defective_rows.get_count() > max_held_row_count) lost_members.insert(member);
   }
   return lost_members.get_count() <= table.layout.parity_count;
 }
@@ -197,7 +199,10 @@ void Membership::evict_lagging_member() {
     if (slot >= table_.state.slots.size() || !table_.has_session(slot)) continue;
     if (!table_.state.slots[slot].is_out_of_sync && !can_tolerate_eviction(table_, slot)) continue;
     table_.record_out_of_sync(slot);
-    if (is_in_service_) sessions_.get_statistics(slot).evicted_session_id = sessions_.get_session_id(slot);
+    if (is_in_service_) {
+      sessions_.get_statistics(slot).evicted_session_id = sessions_.get_session_id(slot);
+      validity_.set_evicted(slot);
+    }
     connector_.evict_disk(
         slot, fmt::format("writes take more than {:.1f} s", to_seconds(lag_monitor_.get_lag(slot, get_time()))));
     context_.counters.evictions.add();

@@ -188,6 +188,11 @@ void Validity::clear_damage(uint32_t slot, RowRange range) {
   }
 }
 
+void Validity::add_defect(DiskReference disk, uint64_t row) {
+  const std::lock_guard lock(mutex_);
+  if (get_generation(disk.slot) == disk.generation) slots_[disk.slot].defects.load()->add_media_error(row);
+}
+
 void Validity::record_read_back(DiskReference disk, uint64_t row, bool is_readable) {
   const std::lock_guard lock(mutex_);
   DefectList& defects = *slots_[disk.slot].defects.load();
@@ -226,6 +231,7 @@ bool Validity::try_omit(DiskReference disk, RowRange range) {
 bool Validity::try_omit_on_all_disks(uint32_t member, uint64_t row) {
   if (!slots_[member].is_omittable) return false;
   const std::lock_guard lock(mutex_);
+  if (is_last_spare_evicted(member, row, connected_slots_)) return false;
   for (const uint32_t slot : get_slots(member)) {
     if (!can_omit(slot, {row, row + 1})) return false;
   }
@@ -349,6 +355,7 @@ void Validity::set_connected(uint32_t slot, bool is_connected) {
   const std::lock_guard lock(mutex_);
   const BitMask single = BitMask::make_single(slot);
   connected_slots_ = is_connected ? connected_slots_ | single : connected_slots_ - single;
+  if (is_connected) slots_[slot].is_evicted = false;
 }
 
 void Validity::set_omittable(uint32_t slot, bool is_omittable) {
@@ -375,6 +382,7 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   SlotValidity& state = slots_[slot];
   const std::lock_guard lock(mutex_);
   ++state.generation;
+  state.is_evicted = false;
   state.suspected_row.reset();
   state.has_clean_disk = true;
   state.defects.load()->erase_rows({0, layout_.get_row_count()});
@@ -397,6 +405,7 @@ void Validity::exchange_disks(uint32_t mirror_slot) {
   for (const uint32_t slot : {member, mirror_slot}) {
     ECVOL_CHECK(!connected_slots_.contains(slot), slot);
     ++slots_[slot].generation;
+    slots_[slot].is_evicted = false;
     slots_[slot].is_scrub_outdated = true;
     slots_[slot].has_clean_disk = false;
   }
