@@ -16,5 +16,15 @@ What went wrong on the way:
   A model met that while it wrote another test; 5 of 40 seeds never answered a write again. The omission now proceeds once its first item has waited for `absence_timeout`, and rows that nothing has read are then exposed as in 5.0.0.
   Deleting the reads would expose them in every eviction, and a window that needs no fence was not tried. `EvictionVerificationTest` shows the deadlock.
 
-The list is not stored, because a new mark would need a feature flag in every set that has had a media error. After a takeover, a sector that stays unreadable is unknown until a read or a scrub meets it again.
-An eviction still reads the rows of its queued writes then.
+A checkpoint stores only the first 16 defective rows of each disk, because a new mark would need a feature flag in every set that has had a media error.
+
+## An eviction
+
+That list left two faults: [sectors that no read had found](bugs/restart-forgets-unreadable-sectors.md) still lost their writes, and [one known sector on each of p members](bugs/defects-of-p-members-keep-a-slow-member.md) kept a slow member.
+
+| Option | Result |
+|---|---|
+| Store the whole list | Not built. It does nothing for a sector that no read has found. |
+| Read each new block back, and keep its intent until then | Not built. The omission of a parity precedes the write, so a failed read-back would need a new kind of held row. |
+| Read the row from the other disks before the omission | Chosen. A sector that stays unreadable is unreadable before the write too. The read needs no fence, and its errors use the existing hold. |
+| The same for every absent member | Not built. A set with p dead disks would read k more blocks for each row that it writes, and such a member is a real loss. |

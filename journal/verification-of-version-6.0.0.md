@@ -24,7 +24,7 @@ Three failures had no log and did not recur. Three tests of `test_backup_jobs.py
 | 110001839; 111001665 and two more | A snapshot waited for ever for an undecided trim; a command was refused during the scan of the logs | Fixed |
 | 111006636, 111007334, 77100423 | [A returned member was left out for good](bugs/slow-catch-up-stalls-writes-twice.md) | Fixed |
 | 112001819 on b6258f5c | The injector counted on a mirror that the end of a rebuild then released | It waits for that rebuild. Seed 77100361, whose read timed out, passes with the wait too, which may only hide [that bug](bugs/read-retries-a-sector-that-stays-unreadable.md). |
-| 112004263 on b6258f5c | `ecvol check` found a wrong parity in one of the last rows | Open. It is probably an unused row of the checksum table: a rebuild decoded garbage there, a scrub made it a codeword, and the next rebuild wrote zeros. |
+| 112004263 on b6258f5c | `ecvol check` found a wrong parity in one of the last rows | [Fixed](bugs/unused-table-row-is-taken-for-zeros.md) |
 | 111002496 on 7fa985fe, 112007228 on b6258f5c | Replies after 0.64 and 0.98 s, during media errors beyond p | Open |
 | 2411 and 700578, on unmerged builds | A copy's disk was given up while the controller was cut off | Not settled whether the check or the product is wrong |
 | 5832 and 20764, on unmerged builds | A snapshot's read waited 0.55 s for a hung sector; `snapshot create` timed out with two lost members | Not traced |
@@ -34,7 +34,7 @@ Three failures had no log and did not recur. Three tests of `test_backup_jobs.py
 Models that wrote none of the code tested the real programs: the core, the clients and the operator's tools first, and then the fixes of snapshots, backups, names and repairs. Each of the seven found bugs, and the last four found them in those fixes too, several of them regressions.
 Their finds are fixed or in the [known issues](../docs/known-issues.md). The last fixes of backups, of names and of evictions have had no further independent test. [Another model](review-of-loosened-tests.md) read the changed tests.
 
-The records of clients' requests had 1.4 million requests in 197 episodes before the fixes, and 225,000 in 35 after most of them. One episode of the first had **two stale reads, which 43 repetitions did not show again and nobody has traced**.
+The records of clients' requests had 1.4 million requests in 197 episodes before the fixes, and 225,000 in 35 after most of them. One episode of the first had two stale reads, which were [traced and fixed later](bugs/stale-parity-confirms-a-lost-write.md).
 In it one disk of a 3+1 set lost writes while another died, was replaced and returned, and the checksums were recomputed.
 
 Of 161 scripts of earlier faults, 134 passed, and three more once they had enough CPU time. Two that need much memory passed too, and three such were not run.

@@ -6,6 +6,7 @@
 
 **Cause.** `can_tolerate_eviction` counts each member with a defective row as wholly lost, although no row has more than one bad block.
 
-**Open.** No fix has been tried.
+**Fix (S7).** [The rows protect themselves](restart-forgets-unreadable-sectors.md), so the eviction ignores such sectors while one record can hold their rows: up to 255 on each member of a 3+1 set, and 85 with 10+2.
+A member with more still counts as lost, because held rows beyond a record can [fail writes](held-rows-fail-writes-to-intact-blocks.md), and a slow member only delays them.
 
-**Expected failures.** `SlowMemberDamageTest.MemberIsEvictedBesideDefectsInDifferentRows`.
+**Tests.** `SlowMemberDamageTest.MemberIsEvictedBesideDefectsInDifferentRows`, `SlowParityMemberTest.*`.

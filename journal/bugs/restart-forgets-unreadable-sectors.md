@@ -6,6 +6,12 @@
 
 **Cause.** The `DefectList` is only in memory, and a new term loads it from the repairable marks, which the repair has removed. `can_tolerate_eviction` and `is_last_redundancy` then see no defect. Every lost block had been rewritten, so presumably it went to the bad sector while the slow member's write was omitted.
 
-**Open.** No fix has been tried. Storing the defective and unconfirmed rows as marks would end the case with a restart, and a part of [the scrub's false success](scrub-forgets-failed-repairs.md). For sectors that no read has found, new blocks would have to be read back before an omitted write takes their row's last spare block. That case has no test.
+**Fix (A12).** Before a write to an evicted member is omitted from a row that then has no spare block, `OmissionReader` reads the row's other blocks from their disks, also those that the write replaces.
+A media error puts its block into the `DefectList`, so the write stays in the journal until the read-back succeeds or the slow member has stored it. A destage leaves that omission to the home writer.
+The rule needs no memory of earlier errors. [The decision](../read-back-of-repairs.md#an-eviction) has the options.
 
-**Expected failures.** `SlowMemberDamageTest.RestartLosesNoWriteToBlocksThatNoWriteRepairs`.
+A member that is absent, and not evicted, gets no such read. An error that no read has found then counts as one of the p losses.
+
+**Cost.** While an eviction leaves no redundancy, the first write to each row reads k more blocks. Its effect on the throughput was not measured.
+
+**Tests.** `SlowMemberDamageTest.RestartLosesNoWriteToBlocksThatNoWriteRepairs` and `EvictionLosesNoWriteToUnknownBlocksThatNoWriteRepairs`, and `SlowParityMemberTest.*`.

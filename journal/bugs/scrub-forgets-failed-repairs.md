@@ -10,6 +10,14 @@
 
 **Cause.** The scrub's cursor and count are checkpointed, but `Walker::repaired_rows_` is only in memory. A new term loads its `DefectList` from the repairable marks, which the repair has removed, so `can_tolerate_eviction` no longer knows those sectors either. The repairs of the journals and the metadata are not read back.
 
-**Open.** No fix has been tried.
+**Fix.** A scrub ends only after it has read each of its repairs again.
 
-**Expected failures.** `FailedRepairTest.*`. None covers the metadata.
+- The checkpoint has a bit for each 64th of the rows that has unverified repairs. A later term reads the allocated rows of those sections again, and clears each bit with its result.
+- The journals and the metadata get a second pass if the first has found damage. What it finds counts as corrupt.
+- Each member's record has its first 16 defective rows, so `MEMBER_FAILING` outlasts a restart. Its count is at most 16 until the next scrub.
+
+Both fields are ignorable. A new mark of the state log would be exact, but would need a feature flag in every set that has had a media error. Moving the cursor back to the first repair would keep a scrub from ever ending between frequent restarts.
+
+**Cost.** After a restart, a scrub that has repaired blocks reads up to all rows once more while it shows 100%.
+
+**Tests.** `FailedRepairTest.*`.
