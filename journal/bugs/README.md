@@ -13,9 +13,6 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A write can fail within a snapshot's reservation](unreadable-keys-spend-a-reservation.md) | `SnapshotKnownBugTest.UnreadableKeysFailNoLaterWrite` |
 | [The first writes after a takeover wait for a scan of the snapshots' newest logs](full-set-delays-writes-after-a-takeover.md) | `SnapshotKnownBugTest.FirstWriteInAFullSetDoesNotWaitForTheLogScan` |
 | [One snapshot's reader can fail the reads of another](snapshot-readers-share-one-memory-limit.md) | `SnapshotKnownBugTest.IndexOfOneReaderFailsNoReadOfAnotherVolume` |
-| [A slow member can cost acknowledged writes to sectors that stay unreadable](restart-forgets-unreadable-sectors.md) | `SlowMemberDamageTest.RestartLosesNoWriteToBlocksThatNoWriteRepairs` |
-| [`bad-block discard` can give up readable rows of an absent or flapping disk](discard-skips-the-retries-of-a-flapping-disk.md) | `RefusedBlockTest.DiscardKeepsTheReadableRowsOfAFlappingDisk` |
-| [A scrub can succeed although a repair has failed](scrub-forgets-failed-repairs.md) | `FailedRepairTest.*` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
 | [A restart during a failed switch of disks leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |
 | [A former disk does not return by itself](former-disk-is-no-part-of-a-quorum.md) | `ReplacedDiskTest.AdoptionAcceptsTheFormerDiskAsOneOfKDisks` |
@@ -36,7 +33,6 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A slow disk's catch-up slows another member's rebuild to its own rate](slow-catch-up-delays-a-rebuild.md) | `DegradedSetTest.SlowCatchUpDoesNotDelayARebuild` |
 | [A rebuild's floor above about a third of a disk's rate is not kept in an overload](high-floor-is-missed-in-an-overload.md) | `OverloadTest.FloorAboveTheShareHolds` |
 | [A read can time out beside sectors that stay unreadable after their repair](read-retries-a-sector-that-stays-unreadable.md) | None |
-| [A slow member delays all writes if p other members each have a sector that stays unreadable](defects-of-p-members-keep-a-slow-member.md) | `SlowMemberDamageTest.MemberIsEvictedBesideDefectsInDifferentRows` |
 | [`bad-block list` and `health` omit an absent member's block that fails](corrupt-parity-hides-a-failing-block.md) | `DegradedSetTest.BlockOfAnAbsentMemberIsReportedIfItsParitiesAreCorrupt` |
 | [Writes to intact blocks fail while hundreds of written rows have damage beyond p](held-rows-fail-writes-to-intact-blocks.md) | `DegradedSetTest.WritesToIntactBlocksOfManyDamagedRowsSucceed` |
 | [The first start after an upgrade from 1.0.0 waits](upgrade-waits-for-replaced-listed-disks.md) | `SetBindingTest.FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced` |
