@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/format/erasure_code.h"
+#include "simulator/checksum_area.h"
 #include "simulator/test_set.h"
 
 namespace ecvol::simulator {
@@ -66,14 +67,27 @@ TEST(TablePlaceholderTest, RebuildInALaterTermKeepsTheCodewordOfAnUnusedRow) {
   ClusterOptions options = make_cluster_options(4, 2);
   options.format.checksum_table = {.block_row_count = 4, .region_row_count = 2, .step_region_count = 2};
   TestSet set(options);
-  const Superblock superblock = *read_superblock(set.get_disk(0));
-  const Layout& layout = superblock.layout;
-  const ChecksumGeometry& geometry = superblock.checkpoint.checksums.geometry;
-  // The takeover after a crash zeroes this row, so its extent counts as allocated in that term.
-  const uint64_t row = geometry.get_array_row(layout, geometry.get_copy_table_row(layout, 0, 1));
+  const Layout layout = read_superblock(set.get_disk(0))->layout;
+  const VolumeArea area(set.get_cluster());
+  // Once the log is long enough for a merge, a takeover zeroes the rows of the next steps. Their extents then count as
+  // allocated in that term.
+  VolumeModel& volume = set.create_volume("volume", kBlockSize);
+  for (int count = 0; count < 100; ++count) {
+    set.require_ok(set.write_blocks(volume, 0));
+    set.wait_until_destaged();
+  }
+  uint64_t disk_block = 0;
+  set.get_disk(0).set_delay_function([&](const OperationInfo& operation) {
+    if (operation.is_write() && area.is_region_block(operation.first_block))
+      disk_block = std::max(disk_block, operation.first_block);
+    return Duration();
+  });
   set.restart_controller();
   set.run_for(1s);
-  set.get_disk(layout.get_member(row, 0)).get_media().flip_bits(layout.get_row_offset(row) / kBlockSize);
+  set.get_disk(0).set_delay_function(nullptr);
+  ASSERT_NE(disk_block, 0);
+  const uint64_t row = disk_block - layout.get_row_offset(0) / kBlockSize;
+  set.get_disk(layout.get_member(row, 0)).get_media().flip_bits(disk_block);
   for (const uint32_t position : layout.get_parity_positions()) set.remove_member(layout.get_member(row, position));
   for (const uint32_t position : layout.get_parity_positions()) set.replace_member(layout.get_member(row, position));
   set.wait_for_state(SetState::kHealthy);

@@ -117,6 +117,7 @@ void Window::accept_row(Row& row) {
     for (const uint32_t position : layout_.get_data_positions()) {
       if (row.checksums->is_unused_block_intact({row.row, position}, verdict.codeword[position])) continue;
       array_.checksums.record_damage();
+      publish_loss_change(row);
       needs_checkpoint_ = true;
     }
     // An unused row of the table gets placeholders without lost marks (K5).
