@@ -26,16 +26,28 @@ The first four were measured on Zen 5 with that task, as write p99; p99.9 in ms.
 
 ## The monitor
 
-A thread waits for its CPU if its state in `/proc` is `R` and its CPU clock stands still. The monitor checks the foreground threads every 0.5 ms under load and every 32 ms when idle, and needs no code in their loops.
-After 200 µs of waiting, or 8 ms for a destage or rebuild thread, it pins the thread to the CPU of a background thread, preferably a sleeping one. `sched_setaffinity` moves a queued thread at once.
-The thread returns after 4 ms, and that time doubles up to 1 s while it finds its CPU still taken.
+A thread waits for its CPU if its state in `/proc` is `R` and its CPU clock stands still. The monitor checks the foreground threads every 1 ms under load and every 32 ms when idle, and needs no code in their loops.
+After 400 µs of waiting, 8 ms for a destage thread or 50 ms for a rebuild thread, it pins the thread to the CPU of a destage or rebuild thread of no higher priority, preferably a sleeping one. `sched_setaffinity` moves a queued thread at once.
+A foreground thread returns after 2 ms, and that time doubles up to 1 s while it finds its CPU still taken.
 
 The first version assumed that another CPU is always better. On a machine with a load average of 69, a trace showed foreground threads crowding the disks' CPUs.
 So a CPU on which a migrated thread has waited for an outside task now takes no thread for 100 ms.
 
+The second version (`87ec21c7`) checked twice as often, waited for 200 µs, stayed away for 4 ms, and treated rebuild threads like destage threads. A saturated stand-in disk keeps its CPU for 9 ms and more,
+so its rebuild thread could move in with a destage thread. On a saturated Zen 3 the backlog then was mostly 240 to 340 MiB, against 130 to 170 without the monitor, on a host whose speed drifted.
+The stand-in on Emerald Rapids, overloaded by a rebuild at 215,000 writes/s, in sets of three runs:
+
+| Version | GB/s | Write p50, ms | Write p99, ms |
+|---|---|---|---|
+| No monitor | 0.54, 0.70, 0.67; 0.48, 0.64, 0.71 | 1.7, 2.2, 29; 0.6, 0.5, 1.1 | 101, 88, 132; 48, 50, 107 |
+| Second | 0.47, 0.63, 0.59 | 23, 15, 20 | 206, 143, 214 |
+| **Present** | 0.44, 0.55, 0.49; 0.53, 0.71, 0.58 | 8, 1.9, 6.0; 2.9, 1.8, 3.5 | 138, 109, 126; 124, 90, 113 |
+
+So the monitor probably still costs an overloaded set about a tenth of its rebuild rate.
+
 ## Results
 
-Emerald Rapids, local drives of 1 GiB, uniform load, under 0.01 CPUs of steal. Each cell has three runs of 2 s, and the outside task ran in the last two. These runs were not in the slice.
+Emerald Rapids, local drives of 1 GiB, uniform load, under 0.01 CPUs of steal. Each cell has three runs of 2 s, and the outside task ran in the last two. These runs were not in the slice, and used the second version.
 
 | Scenario | Measure | Without the monitor | With it |
 |---|---|---|---|
@@ -48,7 +60,8 @@ Emerald Rapids, local drives of 1 GiB, uniform load, under 0.01 CPUs of steal. E
 | | The same while healthy | 5.5, 6.8, 7.3 | 4.0, 3.9, 3.7 |
 | | GB/s | 1.09, 1.49, 1.58 | 0.64, 1.18, 1.11 |
 
-The monitor takes 0.1 CPUs under the main load. In `cpu_gaps` the rebuild is a quarter slower, probably because the tenants' threads now use its CPUs and the pacer's baseline is lower.
+That version took 0.1 CPUs under the main load. The present one, on later code, gave a write p99 of 4.85, 4.1 and 4.0 ms in `cpu_gaps`, at only 0.93, 0.45 and 0.58 GB/s.
+The probable cause of that rate: fewer than a tenth of the requests now meet a gap, so the pacer's baseline hides them, and it blames the rebuild for the tail.
 
 ## What remains
 

@@ -131,13 +131,13 @@ Status DaemonThreads::start_threads(const ResourceOptions& options) {
 
 Status DaemonThreads::start_preemption_monitor(const ThreadPlacement& placement) {
   std::vector<PreemptionMonitor::MonitoredLoop> loops;
-  const auto add_loops = [&](const std::vector<Executor*>& executors, const std::vector<int>& cpus, bool is_critical) {
-    for (size_t index = 0; index < cpus.size(); ++index)
-      loops.push_back({executors[index], {cpus[index], is_critical}});
+  const auto add_loops = [&](const std::vector<Executor*>& executors, const std::vector<int>& cpus,
+                             ThreadPriority priority) {
+    for (size_t index = 0; index < cpus.size(); ++index) loops.push_back({executors[index], {cpus[index], priority}});
   };
-  add_loops(executors_.foreground, placement.foreground_cpus, /*is_critical=*/true);
-  add_loops(executors_.destage, placement.destage_cpus, /*is_critical=*/false);
-  add_loops(executors_.rebuild, placement.rebuild_cpus, /*is_critical=*/false);
+  add_loops(executors_.foreground, placement.foreground_cpus, ThreadPriority::kLatencyCritical);
+  add_loops(executors_.destage, placement.destage_cpus, ThreadPriority::kBackground);
+  add_loops(executors_.rebuild, placement.rebuild_cpus, ThreadPriority::kCooperative);
   Result<std::unique_ptr<PreemptionMonitor>> monitor = PreemptionMonitor::start(loops);
   ECVOL_RETURN_IF_ERROR(monitor.status());
   preemption_monitor_ = *std::move(monitor);

@@ -1,6 +1,7 @@
 // Decides when a pinned thread leaves a CPU that another task has taken, where it goes, and when it returns.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -24,10 +25,16 @@ class ThreadController {
   virtual bool pin_thread(size_t thread_index, int cpu) = 0;
 };
 
+// A thread never migrates to the CPU of one with a higher priority, or of a latency-critical one.
+enum class ThreadPriority : uint8_t {
+  kCooperative,  // It may share its CPU with another process, to which it yields.
+  kBackground,
+  kLatencyCritical,
+};
+
 struct PinnedThread {
   int home_cpu = 0;
-  // Its CPU takes no other thread, and it is checked more often.
-  bool is_latency_critical = false;
+  ThreadPriority priority = ThreadPriority::kBackground;
 };
 
 // The kernel cannot migrate a pinned thread, so it would wait for as long as the other task runs
@@ -35,10 +42,12 @@ struct PinnedThread {
 class MigrationPolicy {
  public:
   // A thread migrates once it has been runnable for this long without any CPU time.
-  static constexpr Duration kMaxCriticalWait = 200us;
-  static constexpr Duration kMaxBackgroundWait = 8ms;
+  static constexpr Duration get_max_wait(ThreadPriority priority) {
+    constexpr std::array<Duration, 3> kMaxWaits = {50ms, 8ms, 400us};
+    return kMaxWaits[static_cast<size_t>(priority)];
+  }
   // The interval between checks is inversely proportional to the latency-critical threads' CPU usage.
-  static constexpr Duration kMinCheckInterval = 500us;
+  static constexpr Duration kMinCheckInterval = 1ms;
   static constexpr Duration kMaxCheckInterval = 32ms;
   // A thread's time away from its home CPU doubles up to this, while it finds that CPU still taken.
   static constexpr Duration kMaxAbsence = 1s;
@@ -53,7 +62,8 @@ class MigrationPolicy {
 
  private:
   struct Entry : PinnedThread {
-    Duration get_max_wait() const { return is_latency_critical ? kMaxCriticalWait : kMaxBackgroundWait; }
+    bool is_latency_critical() const { return priority == ThreadPriority::kLatencyCritical; }
+    Duration get_max_wait() const { return MigrationPolicy::get_max_wait(priority); }
 
     int cpu = 0;
     Duration cpu_time{};
@@ -68,7 +78,7 @@ class MigrationPolicy {
   void leave_home(size_t thread_index, TimePoint now);
   void leave_host(size_t thread_index, TimePoint now);
   void return_home(size_t thread_index, TimePoint now);
-  std::optional<int> choose_cpu(TimePoint now);
+  std::optional<int> choose_cpu(ThreadPriority priority, TimePoint now);
   bool move_thread(size_t thread_index, int cpu);
 
   ThreadController& controller_;

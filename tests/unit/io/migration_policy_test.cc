@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kStep = 50us;
 constexpr size_t kCriticalCount = 4;
 constexpr size_t kThreadCount = 7;
+constexpr Duration kMaxCriticalWait = MigrationPolicy::get_max_wait(ThreadPriority::kLatencyCritical);
 // The longest time until a latency-critical thread of a loaded process has migrated.
-constexpr Duration kDetectionTime = MigrationPolicy::kMinCheckInterval + MigrationPolicy::kMaxCriticalWait + 2 * kStep;
+constexpr Duration kDetectionTime = MigrationPolicy::kMinCheckInterval + kMaxCriticalWait + 2 * kStep;
 
 // Thread i has the home CPU i. Each thread runs unless it is blocked or its CPU is taken.
 class MigrationPolicyTest : public testing::Test, private ThreadController {
@@ -22,11 +23,17 @@ class MigrationPolicyTest : public testing::Test, private ThreadController {
     Duration cpu_time{};
   };
 
-  MigrationPolicyTest() {
+  MigrationPolicyTest() { start_policy(/*cooperative_count=*/0); }
+
+  // The last `cooperative_count` threads are cooperative.
+  void start_policy(size_t cooperative_count) {
+    threads.clear();
     std::vector<PinnedThread> pinned_threads;
     for (size_t index = 0; index < kThreadCount; ++index) {
       threads.push_back({.cpu = static_cast<int>(index)});
-      pinned_threads.push_back({threads.back().cpu, index < kCriticalCount});
+      pinned_threads.push_back({threads.back().cpu});
+      if (index < kCriticalCount) pinned_threads.back().priority = ThreadPriority::kLatencyCritical;
+      if (index >= kThreadCount - cooperative_count) pinned_threads.back().priority = ThreadPriority::kCooperative;
     }
     policy_ = std::make_unique<MigrationPolicy>(pinned_threads, static_cast<ThreadController&>(*this));
     advance_time(100ms);
@@ -89,7 +96,7 @@ TEST_F(MigrationPolicyTest, RunningAndBlockedThreadsStay) {
 TEST_F(MigrationPolicyTest, ThreadThatGetsSomeCpuTimeStays) {
   for (int index = 0; index < 1000; ++index) {
     taken_cpus = {0};
-    advance_time(MigrationPolicy::kMaxCriticalWait - kStep);
+    advance_time(kMaxCriticalWait - kStep);
     taken_cpus = {};
     advance_time(kStep);
   }
@@ -130,7 +137,7 @@ TEST_F(MigrationPolicyTest, EveryThreadRunsWithAnyThreeCpusTakenWhileAHostIsLeft
     const std::vector<Thread> first_threads = threads;
     advance_time(200ms);
     for (size_t index = 0; has_host && index < kThreadCount; ++index)
-      EXPECT_GT(threads[index].cpu_time - first_threads[index].cpu_time, 160ms) << mask << " " << index;
+      EXPECT_GT(threads[index].cpu_time - first_threads[index].cpu_time, 140ms) << mask << " " << index;
     taken_cpus = {};
     advance_time(MigrationPolicy::kMaxAbsence / 2);
     for (size_t index = 0; index < kThreadCount; ++index) ASSERT_EQ(threads[index].cpu, index) << mask;
@@ -154,6 +161,16 @@ TEST_F(MigrationPolicyTest, ThreadsMostlyStayAtHomeWhileAllCpusAreContended) {
   }
   EXPECT_GT(move_count, 0U);
   EXPECT_LT(absence_count, 1000 * kCriticalCount / 10);
+}
+
+TEST_F(MigrationPolicyTest, CooperativeThreadToleratesABusyNeighbourAndDisplacesNoHigherPriority) {
+  start_policy(/*cooperative_count=*/2);
+  threads[4].is_blocked = true;
+  taken_cpus = {6};
+  advance_time(40ms);
+  EXPECT_EQ(move_count, 0U);
+  advance_time(40ms);
+  EXPECT_EQ(threads[6].cpu, 5);
 }
 
 TEST_F(MigrationPolicyTest, ForbiddenCpusAreSkipped) {
