@@ -1,5 +1,6 @@
 #include "io/event_loop.h"
 
+#include <fcntl.h>
 #include <liburing.h>
 #include <sched.h>
 #include <sys/epoll.h>
@@ -45,8 +46,18 @@ constexpr uint64_t kMinBackgroundOnlyCount = 16;
 constexpr Duration kTimerAdvance = 20us;
 // Without credit, a loop that may poll still polls for a timer that is this close.
 constexpr Duration kMaxTimerPollDuration = 50us;
+// A loop that has been idle for this long takes its auxiliary loop back from another thread.
+constexpr Duration kMinIdleDuration = 10us;
+// A longer iteration wakes a thread to run the auxiliary loop.
+constexpr Duration kMaxUnhelpedIterationDuration = 150us;
+constexpr int kIterationDecayDivisor = 8;
 
 thread_local EventLoop* running_loop = nullptr;
+
+void set_running_loop(EventLoop* loop) {
+  running_loop = loop;
+  Executor::set_current(loop);
+}
 
 }  // namespace
 
@@ -62,6 +73,7 @@ struct EventLoop::KernelState {
   }
 
   bool has_unsubmitted_operation() const { return has_ring && io_uring_sq_ready(&ring) > 0; }
+  bool has_completion() const { return has_ring && io_uring_cq_ready(&ring) > 0; }
   std::span<epoll_event> get_events() { return std::span(events).first(std::max(event_count, 0)); }
 
   FileDescriptor epoll;
@@ -109,7 +121,20 @@ Status EventLoop::initialize() {
   if (kernel_->epoll) kernel_->wakeup = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!kernel_->wakeup) return make_system_error(ErrorCode::kResourceExhausted, errno, "cannot create an event loop");
   ECVOL_RETURN_IF_ERROR(kernel_->add_descriptor(kernel_->wakeup.get(), EPOLLIN | EPOLLET));
-  return options_.uses_io_uring ? create_ring() : Status();
+  if (options_.uses_io_uring) ECVOL_RETURN_IF_ERROR(create_ring());
+  return options_.stealing_group ? create_auxiliary_loop() : Status();
+}
+
+// One epoll_wait() of this loop polls both. Other threads see the auxiliary loop's completions without a system call.
+Status EventLoop::create_auxiliary_loop() {
+  auxiliary_loop_.reset(new EventLoop({.uses_io_uring = options_.uses_io_uring}));
+  auxiliary_loop_->owner_ = this;
+  ECVOL_RETURN_IF_ERROR(auxiliary_loop_->initialize());
+  ECVOL_RETURN_IF_ERROR(kernel_->add_descriptor(auxiliary_loop_->kernel_->epoll.get(), EPOLLIN));
+  FileDescriptor wakeup(fcntl(kernel_->wakeup.get(), F_DUPFD_CLOEXEC, 0));
+  if (!wakeup) return make_system_error(ErrorCode::kResourceExhausted, errno, "cannot create an event loop");
+  stealing_index_ = options_.stealing_group->add_member(auxiliary_loop_.get(), std::move(wakeup));
+  return {};
 }
 
 Status EventLoop::create_ring() {
@@ -123,7 +148,7 @@ Status EventLoop::create_ring() {
                                  : "cannot create an io_uring; check the limits on locked memory and open files");
   }
   kernel_->has_ring = true;
-  return kernel_->add_descriptor(kernel_->ring.ring_fd, EPOLLIN);
+  return owner_->kernel_->add_descriptor(kernel_->ring.ring_fd, EPOLLIN);
 }
 
 EventLoop& EventLoop::get_current() {
@@ -133,26 +158,90 @@ EventLoop& EventLoop::get_current() {
 
 void EventLoop::run() {
   ECVOL_CHECK(running_loop == nullptr);
-  running_loop = this;
-  Executor::set_current(this);
+  set_running_loop(this);
   prctl(PR_SET_TIMERSLACK, 1UL);
   is_stopped_ = false;
+  if (auxiliary_loop_) options_.stealing_group->release_loop(stealing_index_, get_time());
   while (!is_stopped_) {
     wait_for_events();
     const TimePoint start_time = get_time();
     if (!options_.is_cooperative) start_occupied_interval(start_time);
-    dispatch_events();
-    complete_operations();
-    run_timers();
-    run_callbacks();
-    run_batch_handlers();
-    submit_operations_and_run_shared_tasks();
-    if (!options_.is_cooperative) finish_occupied_interval(get_time() - start_time);
+    is_in_iteration_ = true;
+    run_handlers();
+    is_in_iteration_ = false;
+    const TimePoint end_time = get_time();
+    if (!options_.is_cooperative) finish_occupied_interval(end_time - start_time);
+    if (auxiliary_loop_) finish_iteration(end_time);
     run_background_handlers();
     submit_operations();
   }
-  Executor::set_current(nullptr);
-  running_loop = nullptr;
+  if (auxiliary_loop_) {
+    // It stays acquired, so no other thread uses it from now on.
+    while (!options_.stealing_group->try_acquire_loop(stealing_index_, {stealing_index_}, get_time())) sched_yield();
+    run_auxiliary_iteration(*auxiliary_loop_);
+  }
+  set_running_loop(nullptr);
+}
+
+void EventLoop::run_handlers() {
+  // The posts of the other stage count as I/O events, so the callbacks that they post run in this iteration.
+  if (owner_->auxiliary_loop_) run_callbacks(/*includes_local_callbacks=*/false);
+  dispatch_events();
+  complete_operations();
+  run_timers();
+  run_callbacks();
+  run_batch_handlers();
+  submit_operations_and_run_shared_tasks();
+}
+
+void EventLoop::finish_iteration(TimePoint now) {
+  const Duration duration = occupied_duration_ - std::exchange(last_occupied_duration_, occupied_duration_);
+  iteration_duration_ = std::max(duration, iteration_duration_ - iteration_duration_ / kIterationDecayDivisor);
+  if (duration > kMaxUnhelpedIterationDuration && options_.max_poll_duration > 0ns)
+    options_.stealing_group->request_help(stealing_index_, now);
+}
+
+bool EventLoop::poll_auxiliary_loop(Duration iteration_duration) {
+  if (!auxiliary_loop_) return false;
+  const TimePoint now = get_time();
+  return options_.stealing_group->try_acquire_loop(stealing_index_, {stealing_index_, iteration_duration}, now) &&
+         poll_and_release_loop(stealing_index_, std::exchange(has_auxiliary_events_, false), now);
+}
+
+bool EventLoop::poll_stolen_loops(Duration iteration_duration) {
+  if (!auxiliary_loop_) return false;
+  LoopStealingGroup& group = *options_.stealing_group;
+  const TimePoint now = get_time();
+  for (size_t step = 1; step < group.get_member_count(); ++step) {
+    const size_t owner_index = (stealing_index_ + step) % group.get_member_count();
+    if (group.try_acquire_loop(owner_index, {stealing_index_, iteration_duration}, now) &&
+        poll_and_release_loop(owner_index, /*polls_descriptors=*/true, now)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool EventLoop::poll_and_release_loop(size_t owner_index, bool polls_descriptors, TimePoint now) {
+  EventLoop& loop = options_.stealing_group->get_loop(owner_index);
+  const bool has_work = (polls_descriptors && loop.collect_events()) || loop.kernel_->has_completion() ||
+                        loop.has_ready_work() || loop.timers_.get_next_deadline() <= now;
+  if (has_work) {
+    if (!is_in_iteration_) start_occupied_interval(now);
+    run_auxiliary_iteration(loop);
+    const TimePoint start_time = std::exchange(now, get_time());
+    if (!is_in_iteration_) finish_occupied_interval(now - start_time);
+  }
+  options_.stealing_group->release_loop(owner_index, now);
+  return has_work;
+}
+
+void EventLoop::run_auxiliary_iteration(EventLoop& loop) {
+  set_running_loop(&loop);
+  loop.run_handlers();
+  loop.run_background_handlers();
+  loop.submit_operations();
+  set_running_loop(this);
 }
 
 void EventLoop::start_occupied_interval(TimePoint start_time) {
@@ -268,10 +357,13 @@ void EventLoop::wait_for_events() {
     const TimePoint now = get_time();
     if (now >= contention_end_time_ || now >= run_start_time_ + kContendedRunDuration) run_start_time_ = yield_cpu(now);
   }
-  if (has_ready_work()) {
+  const bool has_run_stolen_loop = poll_stolen_loops(iteration_duration_);
+  if (has_run_stolen_loop || has_ready_work()) {
     collect_events();
+    poll_auxiliary_loop(iteration_duration_);
     return;
   }
+  if (std::exchange(is_help_requested_, false)) poll_credit_ = kMaxPollCredit;
   const TimePoint timer_deadline = timers_.get_next_deadline();
   const TimePoint now = get_time();
   const bool is_timer_close = timer_deadline <= now + std::min(options_.max_poll_duration, kMaxTimerPollDuration);
@@ -279,7 +371,7 @@ void EventLoop::wait_for_events() {
   const bool has_found_work =
       should_poll && poll_for_events(std::min(timer_deadline, now + options_.max_poll_duration));
   if (!has_found_work && timer_deadline > get_time()) {
-    sleep_for_events(timer_deadline);
+    auxiliary_loop_ ? sleep_with_auxiliary_loop(timer_deadline) : sleep_for_events(timer_deadline);
     run_start_time_ = get_time();
   }
   if (options_.max_poll_duration <= 0ns) return;
@@ -288,12 +380,17 @@ void EventLoop::wait_for_events() {
 }
 
 bool EventLoop::poll_for_events(TimePoint deadline) {
-  for (TimePoint now = get_time();; now = yield_cpu(now)) {
+  const TimePoint start_time = get_time();
+  for (TimePoint now = start_time;; now = yield_cpu(now)) {
     start_occupied_interval(now);
     const bool has_work = collect_events() || has_remote_callbacks_.load();
     if (has_work || now >= deadline || now < contention_end_time_) {
       finish_poll_interval(now);
-      return has_work;
+      return poll_auxiliary_loop(iteration_duration_) || has_work;
+    }
+    if (poll_auxiliary_loop(now < start_time + kMinIdleDuration ? iteration_duration_ : 0ns) ||
+        poll_stolen_loops(/*iteration_duration=*/0ns)) {
+      return true;
     }
     if (options_.sharing_group && options_.sharing_group->try_steal_task(sharing_index_)) continue;
     if (options_.idle_work_queue) options_.idle_work_queue->try_run_step();
@@ -325,6 +422,23 @@ TimePoint EventLoop::yield_cpu(TimePoint start_time) {
   return now;
 }
 
+// The auxiliary loop stays acquired during the sleep, because another thread could give it an earlier timer.
+void EventLoop::sleep_with_auxiliary_loop(TimePoint deadline) {
+  LoopStealingGroup& group = *options_.stealing_group;
+  EventLoop& auxiliary = *auxiliary_loop_;
+  if (!group.try_acquire_loop(stealing_index_, {stealing_index_}, get_time())) {
+    sched_yield();
+    collect_events();
+    return;
+  }
+  group.start_sleep(stealing_index_);
+  auxiliary.is_sleeping_.store(true);
+  sleep_for_events(auxiliary.has_ready_work() ? get_time() : std::min(deadline, auxiliary.timers_.get_next_deadline()));
+  auxiliary.is_sleeping_.store(false, std::memory_order_relaxed);
+  is_help_requested_ = group.finish_sleep(stealing_index_);
+  poll_and_release_loop(stealing_index_, std::exchange(has_auxiliary_events_, false), get_time());
+}
+
 void EventLoop::sleep_for_events(TimePoint deadline) {
   timespec timeout{};
   if (deadline != kNoDeadline) {
@@ -335,16 +449,28 @@ void EventLoop::sleep_for_events(TimePoint deadline) {
   // post() sets has_remote_callbacks_ and then reads is_sleeping_, so one of the two threads sees the other's store.
   is_sleeping_.store(true);
   if (!has_remote_callbacks_.load()) {
-    kernel_->event_count = epoll_pwait2(kernel_->epoll.get(), kernel_->events.data(), kernel_->events.size(),
-                                        deadline == kNoDeadline ? nullptr : &timeout, nullptr);
-    ECVOL_CHECK(kernel_->event_count >= 0 || errno == EINTR);
+    const int event_count = epoll_pwait2(kernel_->epoll.get(), kernel_->events.data(), kernel_->events.size(),
+                                         deadline == kNoDeadline ? nullptr : &timeout, nullptr);
+    ECVOL_CHECK(event_count >= 0 || errno == EINTR);
+    set_event_count(event_count);
   }
   is_sleeping_.store(false, std::memory_order_relaxed);
 }
 
 bool EventLoop::collect_events() {
-  kernel_->event_count = epoll_wait(kernel_->epoll.get(), kernel_->events.data(), kernel_->events.size(), 0);
-  return kernel_->event_count > 0;
+  return set_event_count(epoll_wait(kernel_->epoll.get(), kernel_->events.data(), kernel_->events.size(), 0));
+}
+
+bool EventLoop::set_event_count(int event_count) {
+  kernel_->event_count = event_count;
+  if (!auxiliary_loop_) return event_count > 0;
+  const KernelState& auxiliary = *auxiliary_loop_->kernel_;
+  for (const epoll_event& event : kernel_->get_events()) {
+    const bool is_auxiliary_epoll = event.data.fd == auxiliary.epoll.get();
+    has_auxiliary_events_ |= is_auxiliary_epoll;
+    if (is_auxiliary_epoll || (auxiliary.has_ring && event.data.fd == auxiliary.ring.ring_fd)) --event_count;
+  }
+  return event_count > 0;
 }
 
 void EventLoop::dispatch_events() {
@@ -380,8 +506,8 @@ void EventLoop::run_timers() {
   while (timers_.get_next_deadline() <= now) timers_.pop_timer()();
 }
 
-void EventLoop::run_callbacks() {
-  running_callbacks_.swap(local_callbacks_);
+void EventLoop::run_callbacks(bool includes_local_callbacks) {
+  if (includes_local_callbacks) running_callbacks_.swap(local_callbacks_);
   if (has_remote_callbacks_.load()) {
     const std::lock_guard lock(remote_mutex_);
     std::ranges::move(remote_callbacks_, std::back_inserter(running_callbacks_));
@@ -409,10 +535,12 @@ void EventLoop::run_batch_handlers() {
 
 void EventLoop::submit_operations_and_run_shared_tasks() {
   // An offer saves time only if this thread has something else to do meanwhile.
-  const bool is_offered =
-      options_.sharing_group && shared_tasks_.size() > (kernel_->has_unsubmitted_operation() ? 0 : 1);
+  const bool has_auxiliary_work = auxiliary_loop_ && auxiliary_loop_->has_remote_callbacks_.load();
+  const bool has_other_work = has_auxiliary_work || kernel_->has_unsubmitted_operation();
+  const bool is_offered = options_.sharing_group && shared_tasks_.size() > (has_other_work ? 0 : 1);
   if (is_offered) options_.sharing_group->offer_tasks(sharing_index_, shared_tasks_);
   submit_operations();
+  if (has_auxiliary_work) poll_auxiliary_loop(iteration_duration_);
   if (is_offered) {
     options_.sharing_group->join_tasks(sharing_index_);
   } else {

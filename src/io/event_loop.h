@@ -5,6 +5,10 @@
 // while shared tasks send the replies. Background handlers come last and take turns for a limited time, so bulk
 // transfers can share a thread with small requests.
 //
+// A loop may own an auxiliary loop, which has no thread. The owner's thread runs its iterations between its own, and
+// another thread does while the owner is behind. So two stages of a pipeline take one thread or two, as the load
+// requires.
+//
 // Sockets are watched with epoll: an io_uring poll keeps a killed process's sockets open for several milliseconds,
 // which delays failure detection and makes an immediate restart fail to bind (journal/transport.md).
 #pragma once
@@ -23,6 +27,7 @@
 #include "base/spinning_mutex.h"
 #include "base/status.h"
 #include "io/file_descriptor.h"
+#include "io/loop_stealing_group.h"
 #include "io/task_sharing_group.h"
 
 struct io_uring_sqe;  // NOLINT(readability-identifier-naming)
@@ -43,6 +48,8 @@ struct EventLoopOptions {
   std::shared_ptr<TaskSharingGroup> sharing_group = nullptr;
   // If it finds no such task, it runs a step of this queue's jobs.
   std::shared_ptr<IdleWorkQueue> idle_work_queue = nullptr;
+  // Gives the loop an auxiliary loop, and makes it run those of the group's members that are behind.
+  std::shared_ptr<LoopStealingGroup> stealing_group = nullptr;
 };
 
 class DescriptorWatcher {
@@ -89,6 +96,10 @@ class EventLoop final : public Executor {
   // Runs on the calling thread until stop(). Callbacks and timers that are still pending then are not run.
   void run();
   void stop();
+  // Null without `stealing_group`. It runs from run() to stop() of this loop, on one thread at a time.
+  EventLoop* get_auxiliary_loop() const { return auxiliary_loop_.get(); }
+  // This loop itself, unless it is an auxiliary one.
+  EventLoop& get_owner() const { return *owner_; }
 
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
   BootTime get_boot_time() override {
@@ -135,17 +146,28 @@ class EventLoop final : public Executor {
   explicit EventLoop(EventLoopOptions options);
   Status initialize();
   Status create_ring();
+  Status create_auxiliary_loop();
   bool has_ready_work() const;
   void wait_for_events();
   bool poll_for_events(TimePoint deadline);
   TimePoint yield_cpu(TimePoint start_time);
   void sleep_for_events(TimePoint deadline);
+  void sleep_with_auxiliary_loop(TimePoint deadline);
+  // These three return whether an auxiliary loop had work.
+  bool poll_auxiliary_loop(Duration iteration_duration);
+  bool poll_stolen_loops(Duration iteration_duration);
+  bool poll_and_release_loop(size_t owner_index, bool polls_descriptors, TimePoint now);
+  void run_auxiliary_iteration(EventLoop& loop);
+  void finish_iteration(TimePoint now);
+  void run_handlers();
+  // Returns whether any event is for this loop, and not for its auxiliary loop.
+  bool set_event_count(int event_count);
   bool collect_events();
   void dispatch_events();
   void submit_operations();
   void complete_operations();
   void run_timers();
-  void run_callbacks();
+  void run_callbacks(bool includes_local_callbacks = true);
   void run_batch_handlers();
   void submit_operations_and_run_shared_tasks();
   void run_background_handlers();
@@ -159,6 +181,9 @@ class EventLoop final : public Executor {
   const EventLoopOptions options_;
   const size_t sharing_index_;  // In options_.sharing_group.
   std::unique_ptr<KernelState> kernel_;
+  EventLoop* owner_ = this;
+  std::unique_ptr<EventLoop> auxiliary_loop_;
+  size_t stealing_index_ = 0;  // In options_.stealing_group.
   std::mt19937_64 random_generator_;
   TimerQueue timers_;
   std::vector<DescriptorWatcher*> watchers_;  // Indexed by descriptor.
@@ -174,7 +199,12 @@ class EventLoop final : public Executor {
   TimePoint contention_end_time_;
   int64_t poll_credit_ = 0;
   bool is_stopped_ = false;
-  Duration occupied_duration_{};  // Of the finished intervals.
+  bool is_in_iteration_ = false;
+  bool has_auxiliary_events_ = false;  // A descriptor of the auxiliary loop is ready.
+  bool is_help_requested_ = false;
+  Duration iteration_duration_{};      // A decaying maximum. It includes the auxiliary loops that the thread has run.
+  Duration last_occupied_duration_{};  // At the end of the last iteration.
+  Duration occupied_duration_{};       // Of the finished intervals.
   // `occupied_duration_`, less the start time of the current interval if there is one, which makes it negative.
   std::atomic<Duration> published_occupied_duration_{};
 
