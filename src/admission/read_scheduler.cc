@@ -9,8 +9,8 @@ void ReadScheduler::record_read(uint64_t length) {
   post_refill_if_exhausted();
 }
 
-void ReadScheduler::record_write() {
-  write_time_ = get_time();
+void ReadScheduler::record_write(TimePoint now) {
+  write_time_ = now;
   if (is_refill_posted_) write_credit_ += kMinCost;
 }
 

@@ -32,7 +32,7 @@ class ReadScheduler : public std::enable_shared_from_this<ReadScheduler> {
     return Awaiter{{}, this};
   }
   void record_read(uint64_t length);
-  void record_write();
+  void record_write(TimePoint now = get_time());
   bool has_recent_write() const { return get_time() < write_time_ + kRecentWriteDuration; }
 
  private:

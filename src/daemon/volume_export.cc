@@ -68,43 +68,51 @@ Status VolumeExport::check_grant() const {
   return is_revoked() ? make_revocation_error() : Status();
 }
 
+TimePoint VolumeExport::start_request(RequestDemand demand) {
+  if (!reads_snapshot()) request_path_.admission->record_volume_use();
+  request_path_.admission->start_request(demand);
+  return get_time();
+}
+
 template <typename T>
 Task<T> VolumeExport::run_request(RequestDemand demand, Task<T> request) {
   demand.is_background = is_background();
   // The rights may have changed while the request waited.
-  if (demand.is_write() ? !grant_->access->try_start_write() : is_revoked()) co_return make_revocation_error();
-  const TimePoint start_time = get_time();
-  if (!reads_snapshot()) request_path_.admission->record_volume_use();
-  request_path_.admission->start_request(demand);
-  if (demand.is_write()) {
-    if (!demand.is_background) read_scheduler_.record_write();
-  } else {
-    read_scheduler_.record_read(demand.kind == RequestKind::kRead ? demand.length : 0);
-  }
+  ECVOL_CO_RETURN_IF_ERROR(check_grant());
+  const TimePoint start_time = start_request(demand);
+  read_scheduler_.record_read(demand.kind == RequestKind::kRead ? demand.length : 0);
   T result = co_await request;
-  if (demand.is_write()) grant_->access->finish_write();
   request_path_.admission->finish_request(demand, get_time() - start_time, result.ok());
   // A read may have seen the writes of the client's successor.
-  if (!demand.is_write()) ECVOL_CO_RETURN_IF_ERROR(check_grant());
+  ECVOL_CO_RETURN_IF_ERROR(check_grant());
   co_return result;
 }
 
 Task<Status> VolumeExport::run_write(RequestDemand demand, uint64_t offset, Task<Status> write) {
-  return run_request(demand, run_guarded_write(offset, demand.length, std::move(write)));
-}
-
-Task<Status> VolumeExport::run_guarded_write(uint64_t offset, uint64_t length, Task<Status> write) {
+  demand.is_background = is_background();
+  // The rights may have changed while the request waited.
+  if (!grant_->access->try_start_write()) co_return make_revocation_error();
+  const TimePoint start_time = start_request(demand);
+  if (!demand.is_background) read_scheduler_.record_write(start_time);
   Status status;
   if (overwrite_guard_.is_tracking()) {
-    TrackedWrite tracked_write{channel_->attachment_id, offset, offset + length};
-    ECVOL_CO_RETURN_IF_ERROR(co_await grant_->access->start_tracked_write(tracked_write));
-    status = co_await write;
-    overwrite_guard_.finish_write(tracked_write, status.ok());
+    status = co_await run_tracked_write(offset, demand.length, std::move(write));
   } else {
     ++channel_->untracked_write_count;
     status = co_await write;
     --channel_->untracked_write_count;
+    start_confirmation();
   }
+  grant_->access->finish_write();
+  request_path_.admission->finish_request(demand, get_time() - start_time, status.ok());
+  co_return status;
+}
+
+Task<Status> VolumeExport::run_tracked_write(uint64_t offset, uint64_t length, Task<Status> write) {
+  TrackedWrite tracked_write{channel_->attachment_id, offset, offset + length};
+  ECVOL_CO_RETURN_IF_ERROR(co_await grant_->access->start_tracked_write(tracked_write));
+  const Status status = co_await write;
+  overwrite_guard_.finish_write(tracked_write, status.ok());
   start_confirmation();
   co_return status;
 }

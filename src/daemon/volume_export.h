@@ -47,10 +47,13 @@ class VolumeExport final : public NbdExport {
   Result<std::vector<NbdOverwriteExtent>> list_overwrites(uint64_t offset, uint64_t length) override;
 
  private:
+  // Returns the time.
+  TimePoint start_request(RequestDemand demand);
+  // For a request that does not modify the volume.
   template <typename T>
   Task<T> run_request(RequestDemand demand, Task<T> request);
   Task<Status> run_write(RequestDemand demand, uint64_t offset, Task<Status> write);
-  Task<Status> run_guarded_write(uint64_t offset, uint64_t length, Task<Status> write);
+  Task<Status> run_tracked_write(uint64_t offset, uint64_t length, Task<Status> write);
   void start_confirmation();
   Status check_grant() const;
   // Only a snapshot's requests have no order.

@@ -211,11 +211,13 @@ void Transmission::release_backlog_memory() {
 }
 
 void Transmission::receive_requests() {
+  std::optional<TimePoint> turn_start_time;
   for (size_t cost = 0; cost < get_turn_size() && can_receive();) {
     release_backlog_memory();
     if (incoming_request_ == nullptr) {
       if (!channel_.is_readable()) return;
-      receive_header();
+      if (!turn_start_time) turn_start_time = get_time();
+      receive_header(*turn_start_time);
       cost += kRequestTurnCost;
       if (incoming_request_ == nullptr) continue;
     }
@@ -243,7 +245,7 @@ void Transmission::receive_requests() {
   }
 }
 
-void Transmission::receive_header() {
+void Transmission::receive_header(TimePoint turn_start_time) {
   const iovec buffer = make_iovec(view_mutable_bytes(header_));
   received_length_ += channel_.receive({&buffer, 1}, received_length_, sizeof(header_), read_ahead_length_);
   if (received_length_ < sizeof(header_)) return;
@@ -257,7 +259,7 @@ void Transmission::receive_header() {
     stop_receiving();
   } else if (!probes_.try_take_answer(header_)) {
     incoming_request_ = std::make_unique<Request>(header_, session_, !channel_.is_encrypted());
-    incoming_request_->arrival_time = input_stall_time_.value_or(get_time());
+    incoming_request_->arrival_time = input_stall_time_.value_or(turn_start_time);
     read_ahead_length_ = choose_read_ahead_length(incoming_request_->get_payload_length(), sizeof(header_));
   }
 }

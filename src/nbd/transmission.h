@@ -109,7 +109,7 @@ class Transmission final : private DescriptorWatcher, private BatchHandler, priv
   Direction& get_direction(const Request& request) { return request.is_read() ? reads_ : writes_; }
   size_t count_pending_starts() const { return (reads_.is_start_pending ? 1 : 0) + (writes_.is_start_pending ? 1 : 0); }
   void receive_requests();
-  void receive_header();
+  void receive_header(TimePoint turn_start_time);
   bool admit_request(Request& request);
   bool try_admit_early(Request& request);
   DetachedTask wait_for_early_admission(Direction& direction, RequestDemand demand);
