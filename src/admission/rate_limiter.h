@@ -13,7 +13,7 @@ struct RateLimits {
   uint64_t max_bytes_per_second = 0;
 };
 
-// Two token buckets. Only set_limits() may be called from outside the volume's executor.
+// Two token buckets. Only set_limits() may be called from outside the connections' executor.
 class RateLimiter {
  public:
   // Unused capacity accumulates for this long.

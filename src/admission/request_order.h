@@ -53,7 +53,7 @@ class OrderedRequest {
   std::shared_ptr<Notifier> finished_;  // Of a write for which reads wait.
 };
 
-// What the connections of one volume share. It belongs to the volume's executor, as they do.
+// What the connections of one volume share. It belongs to their executor.
 class RequestOrder {
  public:
   // A write is assumed to overlap the requests that have left the history.

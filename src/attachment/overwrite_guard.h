@@ -11,7 +11,7 @@
 
 namespace ecvol {
 
-// The connection over which an attachment's agent confirms its writes. It belongs to the volume's executor.
+// The connection over which an attachment's agent confirms its writes. It belongs to the export's executor.
 struct ConfirmationChannel {
   std::string attachment_id;
   PeerTransport* transport = nullptr;  // Null once the connection has closed.

@@ -367,6 +367,7 @@ Result<std::string> Daemon::apply_configuration(const Configuration& loaded) {
 void Daemon::limit_connection_count(const SetStatus& status) {
   constexpr size_t kOtherDescriptorCount = 64;
   constexpr size_t kDescriptorsPerThread = 4;
+  constexpr size_t kDescriptorsPerLaneLoop = kDescriptorsPerThread + 1;
   constexpr size_t kMinConnectionCount = 8;
   const ControllerExecutors& executors = threads_.get_executors();
   const size_t thread_count = executors.foreground.size() + executors.destage.size() + executors.rebuild.size() + 2;
@@ -377,7 +378,8 @@ void Daemon::limit_connection_count(const SetStatus& status) {
   for (const MemberStatus& member : status.members)
     disk_count += (member.incoming_address.empty() ? 0 : 1) + (member.former_address.empty() ? 0 : 1);
   const size_t reserved_count = kOtherDescriptorCount + kDescriptorsPerThread * thread_count +
-                                descriptors_per_disk * disk_count + status.spare_addresses.size();
+                                kDescriptorsPerLaneLoop * executors.lane.size() + descriptors_per_disk * disk_count +
+                                status.spare_addresses.size();
   const auto descriptor_limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
   const size_t limit =
       std::min(configuration_.nbd.max_connection_count,

@@ -5,6 +5,7 @@
 #include "admin/health.h"
 #include "daemon/attachment_operations.h"
 #include "daemon/volume_export.h"
+#include "io/event_loop.h"
 
 namespace ecvol {
 namespace {
@@ -124,7 +125,8 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
   }
   Result<std::shared_ptr<ExportedVolume>> exported_volume = co_await read_volume(full_name.identity);
   ECVOL_CO_RETURN_IF_ERROR(exported_volume.status());
-  Executor& executor = (*volume)->get_executor();
+  // The connections are the first stage of the lane's pipeline.
+  Executor& executor = dynamic_cast<EventLoop&>((*volume)->get_executor()).get_owner();
   Result<std::shared_ptr<AccessGrant>> grant = (*exported_volume)->add_grant(request.client, *export_name);
   if (!grant.ok()) co_return hide_error(grant.status(), request.client, *export_name);
   std::shared_ptr<ExecutorAdmission>& pools = admission_pools_[&executor];

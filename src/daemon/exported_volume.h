@@ -52,7 +52,7 @@ inline bool is_plain_name(const ExportName& export_name, const std::string& iden
 // Thread-safe. It lives as long as the volume, so that reconnecting resets neither its limits nor its statistics.
 class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
  public:
-  // What the connections of one term share, on the volume's executor.
+  // What the connections of one term share, on their executor.
   struct RequestPath {
     Executor* executor = nullptr;
     std::shared_ptr<VolumeAdmission> admission;

@@ -117,9 +117,12 @@ Status DaemonThreads::start_threads(const ResourceOptions& options) {
     return Status();
   };
   const Duration poll_duration = options.background_poll_duration;
-  const EventLoopOptions foreground_loop{
+  EventLoopOptions foreground_loop{
       .max_poll_duration = options.foreground_poll_duration,
       .sharing_group = std::make_shared<TaskSharingGroup>(options.foreground_thread_count)};
+  // The auxiliary loops run the lanes, and their owners the NBD connections.
+  if (options.foreground_thread_count > 1)
+    foreground_loop.stealing_group = std::make_shared<LoopStealingGroup>(options.foreground_thread_count);
   ECVOL_RETURN_IF_ERROR(add_role(options.foreground_thread_count, placement.foreground_cpus,
                                  {.name = "foreground", .loop = foreground_loop}, executors_.foreground));
   ECVOL_RETURN_IF_ERROR(add_role(options.destage_thread_count, placement.destage_cpus,
@@ -148,6 +151,7 @@ Status DaemonThreads::add_thread(EventLoopThreadOptions options, std::vector<Exe
   Result<std::unique_ptr<EventLoopThread>> thread = EventLoopThread::start(std::move(options));
   ECVOL_RETURN_IF_ERROR(thread.status());
   executors.push_back(&(*thread)->get_loop());
+  if (EventLoop* const lane_loop = (*thread)->get_loop().get_auxiliary_loop()) executors_.lane.push_back(lane_loop);
   threads_.push_back(*std::move(thread));
   return {};
 }

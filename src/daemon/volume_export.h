@@ -19,7 +19,7 @@ class VolumeExport final : public NbdExport {
   ~VolumeExport() override { exported_volume_->remove_grant(grant_, close_cause_, volume_); }
 
   uint64_t get_size() const override { return volume_->get_size(); }
-  Executor& get_executor() const override { return volume_->get_executor(); }
+  Executor& get_executor() const override { return *request_path_.executor; }
   NbdExportProperties get_properties() const override { return grant_->properties; }
   std::optional<std::string> get_canonical_name() const override { return exported_volume_->get_identity(); }
   std::string get_description() const override { return description_; }

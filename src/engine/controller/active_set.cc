@@ -55,7 +55,9 @@ ActiveSet::ActiveSet(ControllerResources& resources, TakeoverResult& takeover, E
       membership_(context_, sessions_, validity_, checkpointer_, space_, resources.connector, takeover,
                   status_handler_),
       control_channels_(add_channels({resources.executors.control}, TrafficClass::kForeground)),
-      foreground_channels_(add_channels(resources.executors.foreground, TrafficClass::kForeground)),
+      foreground_channels_(
+          add_channels(resources.executors.lane.empty() ? resources.executors.foreground : resources.executors.lane,
+                       TrafficClass::kForeground)),
       destage_channels_(add_channels(resources.executors.destage, TrafficClass::kDestage)),
       helper_channels_(add_channels(resources.executors.rebuild, TrafficClass::kDestage)),
       large_write_channels_(add_channels(get_large_write_executors(resources.executors), TrafficClass::kForeground)),

@@ -14,12 +14,14 @@
 
 namespace ecvol {
 
-// Each list except `commit` has at least one executor, and an executor may appear in several roles.
+// Each list except `lane` has at least one executor, and an executor may appear in several roles.
 struct ControllerExecutors {
   Executor* control = nullptr;        // Membership, checkpoints and the pacer.
-  std::vector<Executor*> foreground;  // Tenant requests, data journals and caches.
+  std::vector<Executor*> foreground;  // Tenant requests, and windows in the time left.
   std::vector<Executor*> destage;
   std::vector<Executor*> rebuild;
+  // For the volumes, data journals and caches. One for each of `foreground`, or empty if those run them.
+  std::vector<Executor*> lane{};
 };
 
 enum class StopMode : uint8_t {
