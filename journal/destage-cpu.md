@@ -72,6 +72,52 @@ Thousands a second under the healthy main load, from the sockets' counters:
 | Table reads in the same loop iteration as the rows' reads, which saves a `nbd://` batch 12 messages | Written, but neither measured nor kept |
 | Prefetching whole blocks, or between the steps of a row | No gain over 1 KiB of each |
 
+## The second round, for 6.0.0
+
+```
+ecvol-bench real-size --local-drives --distributions uniform --block-stride 128 --store-size 768MiB \
+    --skip-read-back --phases healthy:8s --set engine.checksum_cache_size=1GiB
+```
+
+Each column is one timer profile of 4 s at 150,000 writes/s, on Emerald Rapids without steal. Nearly every write read a table block. On a busy machine, 5.0.0 had the same functions at about the same cost as c84865ff, so the fixes between them added none that shows.
+
+| µs for each write | c84865ff, two runs | 026be165 without the allocation cache, two runs | With that cache and half the flushes | fc644a57 | Limit |
+|---|---|---|---|---|---|
+| Submitting 7.1 commands to the bed | 16.7, 16.9 | 16.5 | 16.5 | 16.6 | 14.2 |
+| Everything else | 18.0, 20.1 | 16.1 | 14.5 | 14.2 | About 5 |
+| **Total** | **34.7, 37.0** | **32.6, 32.4** | **31.0** | **30.8** | About 19 |
+| CPUs of the destage and rebuild threads | 5.0, 5.3 | 4.7, 4.8 | 4.6 | 4.4 | |
+| CPUs of the drives' helpers | 0.15 | 0.17 | 0.09 | 0.09 | |
+
+**The rest fell by a quarter, and was not halved.** It now has 3.7 µs for five cold blocks, 2.7 for sleeping and waking, which the profiler inflates, and about 8 of bookkeeping, of which no function has more than 0.3.
+The first 8 s of a rebuild took 6.6 of those CPUs for 1.25 GB/s in one run, against 7.3 and 7.2 for 1.16 and 1.14. A third of the ten CPUs was idle then, so on this processor they did not limit the rate. Zen 3 was not available.
+
+The gains below are by the profiles' functions. Those under 0.5 µs are within the difference between two runs of the whole.
+
+| Change | Gain, µs |
+|---|---|
+| `vzeroupper` after ISA-L and xxHash, which return without it. A warm block's hash took 303 ns for 100, its CRC 237 for 60, and a test for zeros 162 for 6. It showed as a slow `pxor` in the callers. | About 1, and more in the other threads. AMD's processors probably gain nothing. |
+| The new block is hashed during the read-modify-write. The journal hashes no block that it slices, so the publication loaded those again. | 0.4 |
+| A batch's parts share one array and one owner, and a round reuses its memory | 0.7 |
+| `emplace_back()` for `push_back({...})`, whose copy waits for all earlier stores | 0.2 |
+| A counter of a drive's accesses for each connection | 0.2, and it had cost the foreground 0.6 |
+| A summary of the marks that any member has | 0.3 |
+| A region's changes in `EntryMap`, prefetches in a `PrefetchList`, and huge pages for the buckets and regions | 0.5 together |
+| The cache of allocations | 0.4 |
+| A busy home writer flushes every 10 ms for 5. A write then settles about 5 ms later. | 0.4 in the helpers, and 0.2 |
+| The overlay's bucket depends on the row's high bits too. The load's stride had used a sixteenth of the buckets. | 0.4 in an overload |
+
+| What failed | Result |
+|---|---|
+| The guess that the table's locks kept its prefetches from overlapping | Without them, prefetching an entry took 0.33 µs for 0.40. In a microbenchmark, 96 random lines of 512 MiB took 92 ns each in a tight loop, 94 with an atomic operation after each, and 148 with 200 instructions between them. In huge pages they took 46, 45 and 71. |
+| Prefetching the next row's blocks in four or eight interleaved streams, or into the second-level cache | 0.45 to 0.59 µs for each cold block, against 0.50. One core gets about 10 GB/s however it asks. |
+| The same between the sectors of a parity update | 1.52 µs for 1.77 in the microbenchmark. Not built. |
+| One message for each writer thread, in place of one for each member | It changed the simulator's schedule, and each of two variants then failed one or two directed tests of pacing and eviction, one by 0.5%. Their causes were not traced. The gain would have been about 0.2 µs (computed), so it was dropped. |
+
+No command was saved. Three reads could be omitted for some blocks: the table block if the entry is among the region's changes, the old block if its entry is that of zeros, and the parities of a row of zeros.
+The bed's stride makes these cases far more frequent than they are in a full set, so it could not have measured them fairly. Caching 16 bits of each entry would double the cache's hits, but would pass one corrupt block of 65,536.
+Of the 5.35 bytes that are written for each tenant byte here, 3 are the home writes and about 0.4 the merge (computed). Nearly all others are the data journal's.
+
 ## What stands in the way
 
 - **The merge can fall behind in an overload, and the cause is unknown.** It needs about 1.7 regions for 1,000 writes, and reached 1.07 and 0.80 at 84a2f427 while other processes shared the CPUs.
@@ -80,5 +126,5 @@ Thousands a second under the healthy main load, from the sockets' counters:
   A second attempt, on top of [the even rounds](home-write-rounds.md), failed its own test and one of hung sectors, and was dropped unmeasured.
 - **Commands are 44% of the rest**, and an update in place needs six. The seventh, the table read, costs about 5 µs with its CRC and its reader. The default cache avoids 42% of them once it is full, and half of the memory would avoid 84%.
   Checking the old block only at the merge would avoid them all, but a corrupt block would spoil both parities for up to seven minutes, against P6.
-- The 10 µs of bookkeeping are cache misses in about 40 functions, none above 1.4 µs. A batch passes 2 MB of blocks through the processor's cache between two uses of its own structures.
+- The 8 µs of bookkeeping are cache misses in about 40 functions. A batch passes 2 MB of blocks through the processor's cache between two uses of its own structures.
 - Rounds of 8 home writes for 32 would save a tenant's write about 15 µs, for about 2 µs of CPU time (computed). Not built.

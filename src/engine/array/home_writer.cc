@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMinComparedRoundBlockCount = 32;
 // A thread that is idle for this fraction of an interval has handled every answer in time.
 constexpr int kResponsiveIdleDivisor = 16;
-// A flush of a local drive takes 100 us of CPU time, with its helper's. A writer that has this much between two flushes
+// A flush of a local drive takes 70 us of CPU time, with its helper's. A writer that has this much between two flushes
 // doubles their interval, which is then still short beside the time in its queue.
 constexpr uint64_t kMinBusyFlushSize = 512 * kKiB;
 // Tenants' rows share the verification queue.
