@@ -104,7 +104,8 @@ TEST_F(SlowMemberDamageTest, EvictionLosesNoWriteToUnknownBlocksThatNoWriteRepai
   }
   set_.get_disk(kSlowMember).set_delay_function(nullptr);
   set_.run_for(40 * absence_timeout_);
-  EXPECT_GT(set_.get_status().counters.at("evictions"), 0);
+  // That eviction has found more damaged rows than one record holds.
+  EXPECT_EQ(set_.get_status().counters.at("evictions"), 1);
   expect_no_loss();
 }
 

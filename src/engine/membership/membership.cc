@@ -9,15 +9,23 @@
 namespace ecvol {
 namespace {
 
-// A row with a block that no write repairs may need the evicted member, whose write then stays in the journal (A12).
-// So a member counts as lost only if it has more such blocks than one record can hold rows (S7).
+// A row with an unreadable block may need the evicted member, whose write then stays in the journal (A12). So a member
+// counts as lost only if it has more such blocks than one record can hold rows (S7).
 bool can_tolerate_eviction(const MemberTable& table, uint32_t slot) {
-  BitMask lost_members = table.sessions.get_lost_members() | BitMask::make_single(slot);
-  const uint64_t max_held_row_count = table.layout.get_max_record_block_count() / table.layout.get_member_count();
-  for (const uint32_t member : table.layout.get_all_members()) {
-    if (table.validity.get_defects(member).defective_rows.get_count() > max_held_row_count) lost_members.insert(member);
+  const Layout& layout = table.layout;
+  const uint64_t max_held_row_count = layout.get_max_record_block_count() / layout.get_member_count();
+  BitMask damaged_members;
+  for (const uint32_t member : layout.get_all_members() - BitMask::make_single(slot)) {
+    const DefectList& defects = table.validity.get_defects(member);
+    if (defects.defective_rows.get_count() + defects.unconfirmed_rows.get_count() > max_held_row_count)
+      damaged_members.insert(member);
   }
-  return lost_members.get_count() <= table.layout.parity_count;
+  // A disk that is out of sync counts as lost already, but a damaged row may need its valid block. A mirror holds no
+  // tail for that.
+  if (table.state.slots[slot].is_out_of_sync && (damaged_members.is_empty() || slot >= layout.get_member_count()))
+    return true;
+  const BitMask lost_members = table.sessions.get_lost_members() | damaged_members | BitMask::make_single(slot);
+  return lost_members.get_count() <= layout.parity_count;
 }
 
 }  // namespace
@@ -197,7 +205,7 @@ void Membership::publish_connecting_mirrors() {
 void Membership::evict_lagging_member() {
   for (const uint32_t slot : lag_monitor_.find_slow_slots(is_in_service_ && is_journal_half_full_())) {
     if (slot >= table_.state.slots.size() || !table_.has_session(slot)) continue;
-    if (!table_.state.slots[slot].is_out_of_sync && !can_tolerate_eviction(table_, slot)) continue;
+    if (!can_tolerate_eviction(table_, slot)) continue;
     table_.record_out_of_sync(slot);
     if (is_in_service_) {
       sessions_.get_statistics(slot).evicted_session_id = sessions_.get_session_id(slot);
