@@ -43,56 +43,6 @@ TEST(RecordWidthTest, WritesFewerJournalBlocksForEachRequest) {
   EXPECT_LT(block_counts[1], 0.8 * block_counts[0]);
 }
 
-// Of the records that a short load writes.
-double measure_wide_fraction(TestSet& set) {
-  const auto first_counters = set.get_status().counters;
-  set.start_load(32, 20us);
-  set.run_for(10ms);
-  EXPECT_EQ(set.stop_load().error_count, 0);
-  const auto counters = set.get_status().counters;
-  const auto get_increase = [&](const char* name) {
-    return static_cast<double>(counters.at(name) - first_counters.at(name));
-  };
-  return get_increase("wide_records") / (get_increase("wide_records") + get_increase("mirrored_records"));
-}
-
-TEST(RecordWidthTest, MirrorsMoreRecordsWhileAMemberIsOutOfSync) {
-  std::vector<double> wide_fractions;
-  for (const uint32_t max_mirrored_block_count : {1, 32}) {
-    ClusterOptions options = make_options(true);
-    options.format.segment_count = 400;
-    options.engine.max_mirrored_block_count = max_mirrored_block_count;
-    TestSet set(options);
-    create_volumes(set);
-    EXPECT_GT(measure_wide_fraction(set), 0.5);
-    set.remove_member(3);
-    set.wait_until_destaged();
-    wide_fractions.push_back(measure_wide_fraction(set));
-    set.crash_and_discard_caches();
-    set.get_disk(0).power_off();
-    set.restart_controller();
-    set.verify_volumes();
-  }
-  EXPECT_LT(wide_fractions[1], wide_fractions[0] / 2);
-}
-
-TEST(RecordWidthTest, StopsMirroringBeforeTheJournalIsFull) {
-  ClusterOptions options = make_options(true);
-  options.engine.max_mirrored_block_count = 32;
-  TestSet set(options);
-  create_volumes(set);
-  set.remove_member(3);
-  set.wait_until_destaged();
-  const uint64_t wait_count = set.get_status().counters.at("journal_space_waits");
-  // It holds the tails.
-  set.get_disk(0).set_paused(true);
-  ASSERT_LT(measure_wide_fraction(set), 0.25);
-  for (int round = 0; measure_wide_fraction(set) < 0.5; ++round) ASSERT_LT(round, 50);
-  EXPECT_EQ(set.get_status().counters.at("journal_space_waits"), wait_count);
-  set.get_disk(0).set_paused(false);
-  set.verify_volumes();
-}
-
 // Version 2.0.0 wrote such segments.
 TEST(SharedSegmentTest, IsTrimmedOnlyWithAllOfItsJournals) {
   JournalEnds ends;

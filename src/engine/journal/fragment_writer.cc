@@ -128,9 +128,7 @@ uint32_t FragmentWriter::choose_width(const Group& group, BitMask responsive) co
   const Layout& layout = context_.layout;
   const uint32_t block_count = group.blocks.size();
   const bool is_local = !responsive.is_empty() && sessions_.local_slots.load().contains_all(responsive);
-  // A mirror has the fewest fragments to wait for, but wears local drives more, so they get it only during a repair.
-  const bool prefers_mirror = group.options.has_ample_space && !sessions_.out_of_sync_members.load().is_empty();
-  const uint32_t max_mirrored_count = is_local && !prefers_mirror ? 1 : context_.options.max_mirrored_block_count;
+  const uint32_t max_mirrored_count = is_local ? 1 : context_.options.max_mirrored_block_count;
   if (block_count <= (group.options.is_wide ? 0 : max_mirrored_count)) return 1;
   // One responsive member stays unused, for a fragment that is late.
   const uint32_t preferred_count = (responsive - sessions_.avoided_members.load()).get_count();

@@ -11,8 +11,7 @@ namespace ecvol {
 
 struct WriteOptions {
   uint32_t segment_floor = 0;
-  bool is_wide = false;          // Even if the group is small enough to be mirrored.
-  bool has_ample_space = false;  // The journal can afford a mirror where a wider group would take fewer bytes.
+  bool is_wide = false;  // Even if the group is small enough to be mirrored.
   // Of another executor, which encodes the group and makes the first attempt for each fragment.
   Channels* helper_channels = nullptr;
 };

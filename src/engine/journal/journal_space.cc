@@ -221,10 +221,10 @@ bool JournalSpace::try_reserve(uint64_t block_count, uint32_t floor) {
   return false;
 }
 
-bool JournalSpace::is_usage_above(uint32_t divisor, uint32_t floor) const {
+bool JournalSpace::is_half_full(uint32_t floor) const {
   uint32_t member_count = 0;
   for (const uint32_t member : sessions_.get_connected_members()) {
-    if (divisor * members_[member].free_count >= (divisor - 1) * context_.layout.segment_count + floor) ++member_count;
+    if (2 * members_[member].free_count >= context_.layout.segment_count + floor) ++member_count;
   }
   return member_count < context_.layout.data_count;
 }

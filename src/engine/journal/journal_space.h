@@ -100,9 +100,8 @@ class JournalSpace final : public JournalTracker {
   // Whether a refused fragment may still get a segment in this term, because a trim is coming or fewer than k members
   // are usable.
   bool can_space_increase() const;
-  // Whether fewer than k members use at most 1 / `divisor` of their segments above `floor`.
-  bool is_usage_above(uint32_t divisor, uint32_t floor) const;
-  bool is_half_full(uint32_t floor) const { return is_usage_above(2, floor); }
+  // Whether fewer than k members have half of their segments above `floor` free.
+  bool is_half_full(uint32_t floor) const;
   // The destage batches whose home writes are in progress.
   alignas(64) std::atomic<uint32_t> unsettled_batch_count = 0;
 

@@ -15,8 +15,6 @@ constexpr Duration kSharingTime = 10ms;
 constexpr size_t kMinHelpedPartCount = 2;
 // Under overload writes wait for the destage anyway, and larger records leave it more CPU time.
 constexpr int kOverloadDelayFactor = 4;
-// Optional mirrors may fill this fraction of the journal. At a half, lagging members are evicted sooner.
-constexpr uint32_t kAmpleSpaceDivisor = 3;
 constexpr Duration kThrottlePollInterval = 1ms;
 // A request that has waited for this fraction of the I/O timeout takes precedence.
 constexpr int kOverdueTimeoutDivisor = 8;
@@ -372,7 +370,6 @@ void WriteQueue::append_record(DataRecord record, std::vector<DirtyAccount*> acc
     journal_.append_record(std::move(content),
                            {.segment_floor = floors_.placement,
                             .is_wide = is_part,
-                            .has_ample_space = !space_.is_usage_above(kAmpleSpaceDivisor, floors_.tenant_admission),
                             .helper_channels = is_part ? choose_helper() : nullptr},
                            std::move(on_commit));
   }
