@@ -30,8 +30,7 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [The end of a copy stops the set while its local source holds a hung read](hung-read-stops-the-switch-of-a-copy.md) | `DegradedSetTest.HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy` |
 | [A hung local drive stops a controller that opens it while one of its queue limits is being written](queue-limit-of-a-hung-drive-blocks-the-control-thread.md) | None |
 | [In a wide set such as 28+4, the scrub of a corrupt disk delays requests by up to 30 s](scrub-of-a-wide-set-stalls-tenants.md) | None |
-| [A slow disk's catch-up slows another member's rebuild to its own rate](slow-catch-up-delays-a-rebuild.md) | `DegradedSetTest.SlowCatchUpDoesNotDelayARebuild` |
-| [A rebuild's floor above about a third of a disk's rate is not kept in an overload](high-floor-is-missed-in-an-overload.md) | `OverloadTest.FloorAboveTheShareHolds` |
+| [A rebuild can miss its floor and its share in an overload](high-floor-is-missed-in-an-overload.md) | `OverloadTest.FloorNearTheDisksRateHolds` |
 | [A read can time out beside sectors that stay unreadable after their repair](read-retries-a-sector-that-stays-unreadable.md) | None |
 | [`bad-block list` and `health` omit an absent member's block that fails](corrupt-parity-hides-a-failing-block.md) | `DegradedSetTest.BlockOfAnAbsentMemberIsReportedIfItsParitiesAreCorrupt` |
 | [Writes to intact blocks fail while hundreds of written rows have damage beyond p](held-rows-fail-writes-to-intact-blocks.md) | `DegradedSetTest.WritesToIntactBlocksOfManyDamagedRowsSucceed` |

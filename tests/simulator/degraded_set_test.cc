@@ -35,28 +35,6 @@ TEST(DegradedSetTest, HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy) {
   });
 }
 
-// The rebuild takes under 50 ms if the returned disk is fast.
-TEST(DegradedSetTest, SlowCatchUpDoesNotDelayARebuild) {
-  expect_known_bug("the rebuild has not ended", [] {
-    ClusterOptions options = make_cluster_options(4, 2);
-    options.stripe_area_size = 4 * kMiB;
-    TestSet set(options);
-    VolumeModel& volume = set.create_full_volume();
-    for (const uint32_t member : {0, 1}) set.remove_member(member);
-    set.fill_volume(volume);
-    set.wait_until_destaged();
-    set.get_disk(1).set_delay_function([&](const OperationInfo& operation) {
-      return operation.is_write() && set.is_in_volume_area(operation) ? 60ms : 0ms;
-    });
-    set.get_disk(1).power_on();
-    set.wait_for_member_state(1, MemberState::kCatchingUp);
-    set.run_for(200ms);
-    set.replace_member(0);
-    set.run_for(100ms);
-    EXPECT_EQ(set.get_status().members[0].state, MemberState::kInSync) << "the rebuild has not ended";
-  });
-}
-
 TEST(DegradedSetTest, BlockOfAnAbsentMemberIsReportedIfItsParitiesAreCorrupt) {
   expect_known_bug("the failing block is not reported", [] {
     TestSet set(4, 2);

@@ -23,6 +23,8 @@ struct SlowSetOptions {
   uint64_t max_dirty_bytes = EngineOptions{}.max_dirty_bytes;
   uint32_t destage_batch_row_count = EngineOptions{}.destage_batch_row_count;
   bool has_local_disks = false;
+  uint64_t min_write_cost = 0;  // A smaller write occupies the bottleneck for as long as one of this many bytes.
+  Duration destage_read_delay{};
 };
 
 std::ostream& operator<<(std::ostream& stream, const SlowSetOptions& options) {
@@ -139,11 +141,15 @@ class SlowSet : public TestSet {
       const TimePoint now = get_scheduler().get_time();
       TimePoint& end_time = queue_end_times_[options_.bottleneck == Bottleneck::kSharedLink ? 0 : index];
       max_queueing_delay_ = std::max(max_queueing_delay_, end_time - now);
-      const double seconds = static_cast<double>(operation.block_count * kBlockSize) / options_.bytes_per_second;
+      const uint64_t cost =
+          std::max<uint64_t>(operation.block_count * kBlockSize, operation.is_write() ? options_.min_write_cost : 0);
+      const double seconds = static_cast<double>(cost) / options_.bytes_per_second;
       end_time = std::max(end_time, now) + Duration(std::llround(seconds * 1e9));
       const bool is_for_tenant = is_data_record_write(operation) ||
                                  (operation.traffic_class == TrafficClass::kForeground && is_in_stripe_area(operation));
-      return end_time - now + options_.latency + (is_for_tenant ? tenant_delay_ : Duration());
+      const bool is_destage_read = operation.traffic_class == TrafficClass::kDestage && !operation.is_write();
+      return end_time - now + options_.latency + (is_for_tenant ? tenant_delay_ : Duration()) +
+             (is_destage_read ? options_.destage_read_delay : Duration());
     });
   }
 
@@ -259,71 +265,95 @@ TEST(PacerTest, RebuildKeepsItsShareWhenTheLatencyTargetIsOutOfReach) {
   EXPECT_EQ(measurement.get_usual_limit(), "share");
 }
 
-// The destage limits the writes, and a few seconds of backlog fill the cache.
-constexpr SlowSetOptions kSmallCacheOptions{
-    .bytes_per_second = 25e6, .max_dirty_bytes = 2 * kMiB, .destage_batch_row_count = 1};
+struct Saturation {
+  const char* name;
+  SlowSetOptions options;
+};
 
-// The link carries this load, but not beside the rebuild's share.
-TEST(PacerTest, RebuildYieldsItsShareBeforeABacklogThrottlesWrites) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
-    SCOPED_TRACE(fmt::format("seed={}", seed));
-    SlowSet set(kSmallCacheOptions, seed);
-    set.remove_member(0);
-    set.start_clients(64, 235ms, RequestType::kWrite);
-    set.run_for(3s);
-    const uint64_t throttled_count = set.get_status().counters.at("throttled_writes");
-    set.start_rebuild();
-    EXPECT_TRUE(set.measure(9s).limit_counts.contains("backlog"));
-    EXPECT_EQ(set.get_status().counters.at("throttled_writes"), throttled_count);
-  }
+std::ostream& operator<<(std::ostream& stream, const Saturation& saturation) {
+  return stream << saturation.name;
 }
 
-TEST(PacerTest, RebuildKeepsItsShareForHalfOfAnEndlessBacklog) {
-  const Duration suspension = 8 * EngineOptions{}.io_timeout;
-  SlowSetOptions options = kSmallCacheOptions;
-  options.stripe_area_size = 24 * kMiB;
-  SlowSet set(options);
-  set.start_clients(64, 0s, RequestType::kWrite);
-  set.start_rebuild();
-  EXPECT_EQ(set.measure(suspension + 3s).get_usual_limit(), "backlog");
-  const auto measurement = set.measure(2s);
-  EXPECT_EQ(measurement.get_usual_limit(), "share");
-  EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
+// Closed loops of writes, which saturate another resource in each case.
+class SaturationTest : public testing::TestWithParam<Saturation> {
+ protected:
+  static SlowSetOptions make_options() {
+    SlowSetOptions options = GetParam().options;
+    options.stripe_area_size = 24 * kMiB;
+    options.max_dirty_bytes = kMiB;
+    return options;
+  }
+  void start_load() { set_.start_clients(32, 0s, RequestType::kWrite); }
+  // Returns the tenants' requests per second.
+  double expect_quarter_of_full_rate(int interval_count) {
+    double requests_per_second = 0;
+    for (int interval = 0; interval < interval_count; ++interval) {
+      const auto measurement = set_.measure(2s);
+      EXPECT_GT(measurement.rebuild_rate, 0.25 * set_.get_full_rate()) << "interval=" << interval;
+      requests_per_second += measurement.requests_per_second / interval_count;
+    }
+    return requests_per_second;
+  }
+
+  SlowSet set_{make_options()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Resources, SaturationTest,
+                         testing::Values(Saturation{"Link", {.bytes_per_second = 12e6, .destage_batch_row_count = 4}},
+                                         Saturation{"DiskBytes", {Bottleneck::kEachDisk, 2e6}},
+                                         Saturation{"DiskOperations",
+                                                    {.bottleneck = Bottleneck::kEachDisk,
+                                                     .bytes_per_second = 2e6,
+                                                     .destage_batch_row_count = 4,
+                                                     .has_local_disks = true,
+                                                     .min_write_cost = 8 * kKiB}},
+                                         Saturation{"DestageAlone",
+                                                    {.bottleneck = Bottleneck::kEachDisk,
+                                                     .bytes_per_second = 2e6,
+                                                     .destage_batch_row_count = 1,
+                                                     .destage_read_delay = 150ms}}));
+
+TEST_P(SaturationTest, RebuildThatStartsUnderTheLoadKeepsAQuarterOfItsRate) {
+  set_.remove_member(0);
+  start_load();
+  set_.run_for(3s);
+  const auto baseline = set_.measure(3s);
+  set_.start_rebuild();
+  set_.run_for(3s);
+  EXPECT_GT(expect_quarter_of_full_rate(3), 0.35 * baseline.requests_per_second);
 }
 
-TEST(PacerTest, RebuildGetsItsShareAlthoughTheBacklogClearsBriefly) {
-  SlowSetOptions options = kSmallCacheOptions;
-  options.stripe_area_size = 32 * kMiB;
-  SlowSet set(options);
-  set.start_rebuild();
-  SlowSet::Measurement measurement;
-  for (int round = 0; round < 5; ++round) {
-    set.start_clients(64, 0s, RequestType::kWrite);
-    set.run_for(8s);
-    measurement = set.measure(1s);
-    set.stop_clients();
-    set.wait_until([&](const SetStatus& status) { return status.destage_backlog_bytes < options.max_dirty_bytes / 4; });
-  }
-  EXPECT_EQ(measurement.get_usual_limit(), "share");
-  EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
+TEST_P(SaturationTest, RebuildKeepsAQuarterOfItsRateWhenTheLoadStartsAndAfterAFailover) {
+  set_.start_rebuild();
+  set_.run_for(500ms);
+  start_load();
+  set_.run_for(3s);
+  expect_quarter_of_full_rate(2);
+  set_.stop_clients();
+  set_.crash_controller();
+  set_.restart_controller();
+  start_load();
+  set_.run_for(3s);
+  expect_quarter_of_full_rate(2);
 }
 
 // The tenants' queues vary by more than the delay that the windows may add.
 class OverloadTest : public testing::TestWithParam<uint64_t> {
  protected:
   // As a fraction of one disk's rate.
-  static double measure_rate(bool has_redundancy, double floor_fraction) {
+  static double measure_rate(bool has_redundancy, double floor_fraction, Duration duration = 8s) {
     constexpr double kDiskRate = 2e6;
     SlowSet set({.bottleneck = Bottleneck::kEachDisk,
                  .bytes_per_second = kDiskRate,
-                 .pacer = {.min_bytes_per_second = static_cast<uint64_t>(floor_fraction * kDiskRate)}},
+                 .pacer = {.min_bytes_per_second = static_cast<uint64_t>(floor_fraction * kDiskRate)},
+                 .stripe_area_size = 2 * kMiB * (duration / 1s)},
                 GetParam());
     set.start_clients(512, 0s, RequestType::kWrite);
     if (!has_redundancy) set.remove_member(1);
     set.run_for(2s);
     set.start_rebuild();
     set.run_for(5s);
-    const double rate = set.measure(8s).rebuild_rate / kDiskRate;
+    const double rate = set.measure(duration).rebuild_rate / kDiskRate;
     for (uint32_t index = 2; index < kMemberCount; ++index)
       EXPECT_EQ(set.get_status().members[index].disconnect_count, 0) << "index=" << index;
     return rate;
@@ -339,10 +369,15 @@ TEST_P(OverloadTest, FloorHolds) {
   EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.15), 0.135);
 }
 
-// The share alone gives about 0.33.
+// The share alone gives about 0.35. The cursor lags behind the windows by up to a second, hence the longer measurement.
 TEST_P(OverloadTest, FloorAboveTheShareHolds) {
+  EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.5, 20s), 0.45);
+}
+
+// journal/bugs/high-floor-is-missed-in-an-overload.md
+TEST_P(OverloadTest, FloorNearTheDisksRateHolds) {
   expect_known_bug("the rebuild is below its floor", [] {
-    EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.5), 0.45) << "the rebuild is below its floor";
+    EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.85), 0.8) << "the rebuild is below its floor";
   });
 }
 

@@ -39,6 +39,8 @@ class Checkpointer {
   Task<bool> wait_until_settled(uint32_t slot, SessionId session_id, uint64_t sequence);
   // Makes everything done before this call durable (M1).
   Task<Status> commit_checkpoint(TimePoint deadline, Urgency urgency = Urgency::kNow);
+  // From the build of the last committed checkpoint to its commit.
+  Duration get_commit_duration() const { return commit_duration_; }
   bool has_lease() const { return get_boot_time() < lease_end_time_.load(); }
   // Waits for a lease that ends after the start of this call. It may have expired when the call returns.
   Task<Status> wait_for_lease(RequestDeadline deadline);

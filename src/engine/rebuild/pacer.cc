@@ -37,17 +37,29 @@ constexpr uint64_t kEfficientWindowSize = 128 * kKiB;
 // multiple of its bytes. Its windows are smaller by the divisor, because the limit was not found on its disk.
 constexpr int kDeferralFactor = 32;
 constexpr uint64_t kDeferredWindowDivisor = 8;
+// The writes of a fast drive can queue for this long.
+constexpr Duration kMinSlowWriteDuration = 4ms;
 
 // The windows' queueing delay is at most the lease divided by this, and a quarter of that unless a guaranteed rate
 // needs more. The lease is renewed five times in its duration.
 constexpr int kMaxDelayDivisor = 10;
-// The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants'. It gets twice as many on a
-// set without redundancy, and during a backlog, which suspends the share for the other half of the time.
+constexpr int kUsualDelayDivisor = 4;
+// Where the tenants have long queues of their own, a guaranteed rate may also take up to this share of the queues,
+// while a window's read and its write each take at most the first of these fractions of the lease, and a checkpoint's
+// commit the second. A commit passes through the queues at least twice.
+constexpr double kMaxQueueShare = 3.0 / 4;
+constexpr double kMaxStageLeaseFraction = 1.0 / 2;
+constexpr double kMaxCommitLeaseFraction = 2.0 / 3;
+// The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants'.
 constexpr double kShareRatio = 0.5;
-// Backlogs suspend that share for at most this many I/O timeouts more than it has been in force.
-constexpr int kShareSuspensionTimeoutCount = 8;
-// A destage that has been behind for this long without any window would not catch up in a suspension either.
-constexpr Duration kMinSaturationDuration = 2s;
+constexpr double kShareRatioWithoutRedundancy = 1;
+// A byte of a small request takes several times as much of a drive or a CPU as a byte of a window. This ratio leaves
+// the rebuild over a quarter of its idle rate where such requests saturate them.
+constexpr double kSaturatedShareRatio = 1.25;
+// A request is queued if it takes this multiple of the latency goal and of a single row's window.
+constexpr int kQueuedLatencyFactor = 4;
+// On a saturated set, windows may always queue for this multiple of the latency goal.
+constexpr int kSaturatedDelayFactor = 3;
 // The tenants' latency may rise to this multiple of its baseline. By Little's law, tenants that saturate the set then
 // leave a third of the scarce resource to the rebuild.
 constexpr double kBaselineFactor = 1.5;
@@ -84,6 +96,7 @@ Pacer::Pacer(Context& context, const PacerSettings& settings, size_t worker_coun
       worker_count_(worker_count),
       read_inputs_(std::move(read_inputs)),
       count_requests_(std::move(count_requests)),
+      slow_targets_(context.layout.get_slot_count()),
       slot_bytes_(context.layout.get_slot_count()),
       recent_slot_bytes_(slot_bytes_.size()) {
   ECVOL_CHECK(get_max_window_size() >= kBlockSize && get_max_window_size() <= kMaxDiskTransferSize);
@@ -99,8 +112,8 @@ size_t Pacer::get_max_window_count() const {
   return worker_count_ * kWindowsPerWorker;
 }
 
-uint64_t Pacer::get_window_row_count(bool is_deferred) const {
-  const auto limit = static_cast<uint64_t>(in_flight_limit_);
+uint64_t Pacer::get_window_row_count(std::optional<uint32_t> slot, bool is_deferred) const {
+  const auto limit = static_cast<uint64_t>(get_in_flight_limit(slot));
   uint64_t size = std::max(std::min(limit / 2, kEfficientWindowSize), limit / worker_count_);
   // Under a low cap the jobs' turns stay short, so that a disk with short sessions makes progress in each.
   if (const auto cap = static_cast<double>(settings_.get_options().max_bytes_per_second); cap != 0)
@@ -127,22 +140,45 @@ void Pacer::observe_requests() {
 }
 
 // Windows that queue for less than the latency goal cannot delay a request by more.
-bool Pacer::has_short_queues(const Interval& interval) const {
-  return base_duration_ && interval.get_mean_duration() < *base_duration_ + settings_.get_options().latency_goal;
+bool Pacer::has_short_queues(const Interval& interval, int goal_factor) const {
+  return base_duration_ &&
+         interval.get_mean_duration() < *base_duration_ + goal_factor * settings_.get_options().latency_goal;
 }
 
-bool Pacer::has_capacity(uint64_t byte_count) const {
-  if (byte_count == 0)
-    return zero_window_count_ <
-           std::max(kMinZeroWindowCount, static_cast<uint64_t>(in_flight_limit_) / get_max_window_size());
-  return in_flight_bytes_ == 0 ||
-         (window_count_ < get_max_window_count() &&
-          static_cast<double>(in_flight_bytes_) + static_cast<double>(byte_count) / 2 < in_flight_limit_);
+double Pacer::get_in_flight_limit(std::optional<uint32_t> slot) const {
+  return slot && is_slow(slot) ? std::min(in_flight_limit_, slow_targets_.get_limit(*slot)) : in_flight_limit_;
+}
+
+WindowLoad Pacer::get_shared_load() const {
+  WindowLoad load = load_;
+  for (const uint32_t slot : slow_targets_.get_slow_slots()) load -= slow_targets_.get_load(slot);
+  return load;
+}
+
+bool Pacer::has_capacity(const Client& client) const {
+  const std::optional<uint32_t> slot = client.get_first_target();
+  const WindowLoad load = slot && is_slow(slot) ? slow_targets_.get_load(*slot) : get_shared_load();
+  const double limit = get_in_flight_limit(slot);
+  if (client.next_byte_count == 0)
+    return load.zero_window_count < std::max(kMinZeroWindowCount, static_cast<uint64_t>(limit) / get_max_window_size());
+  return load.byte_count == 0 ||
+         (load.window_count < get_max_window_count() &&
+          static_cast<double>(load.byte_count) + static_cast<double>(client.next_byte_count) / 2 < limit);
+}
+
+// The limit was found for other targets than those that share it now.
+void Pacer::update_slow_targets() {
+  if (slow_targets_.update_slow_slots(kMinSlowWriteDuration, get_time())) restart_search();
+}
+
+Duration Pacer::get_max_delay() const {
+  return context_.options.lease_duration / kMaxDelayDivisor;
 }
 
 const Pacer::Client* Pacer::select_client() const {
   const Client* early_client = nullptr;
   for (const Client* client : waiting_clients_) {
+    if (is_slow(client->get_first_target()) && !has_capacity(*client)) continue;
     if (!client->is_deferred()) return client;
     if (client->window_count != 0) continue;
     if (preferred_byte_count_ >= client->due_byte_count && get_time() >= client->due_time) return client;
@@ -157,10 +193,9 @@ Pacer::Permit Pacer::issue_permit(Client& client, uint64_t byte_count) {
   if (std::exchange(client.was_deferred, is_deferred) && !is_deferred) restart_search();
   if (!is_deferred) preferred_byte_count_ += get_charged_bytes(byte_count);
   ++client.window_count;
-  ++window_count_;
-  zero_window_count_ += byte_count == 0 ? 1 : 0;
-  in_flight_bytes_ += byte_count;
-  interval_.max_in_flight_bytes = std::max(interval_.max_in_flight_bytes, in_flight_bytes_);
+  load_ += WindowLoad::make_single(byte_count);
+  if (const auto slot = client.get_first_target()) slow_targets_.get_load(*slot) += WindowLoad::make_single(byte_count);
+  interval_.max_in_flight_bytes = std::max(interval_.max_in_flight_bytes, get_shared_load().byte_count);
   return {&client, byte_count, get_time(), is_deferred};
 }
 
@@ -168,9 +203,13 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(Client& client, uint64_t 
                                                        std::function<bool()> is_cancelled) {
   if (!has_windows()) started_.notify_all();
   const auto entry = waiting_clients_.insert(waiting_clients_.end(), &client);
+  client.next_byte_count = byte_count;
   std::optional<Permit> permit;
   while (!permit && !context_.scope.is_stopped() && !is_cancelled()) {
     observe_requests();
+    if (const auto slot = client.get_first_target(); slot && !client.is_serial)
+      slow_targets_.record_job(*slot, client.is_deferred(), get_time());
+    update_slow_targets();
     const uint64_t ticket = changed_.get_ticket();
     const TimePoint now = get_time();
     const uint64_t cap = settings_.get_options().max_bytes_per_second;
@@ -180,7 +219,7 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(Client& client, uint64_t 
     } else if (now < turn_time) {
       interval_.was_capped = true;
       co_await sleep_until(std::min(turn_time, now + kMinInterval));
-    } else if (!has_capacity(byte_count)) {
+    } else if (!has_capacity(client)) {
       interval_.was_limited |= byte_count != 0;
       co_await changed_.wait(ticket, now + kMinInterval);
     } else {
@@ -196,11 +235,10 @@ Task<std::optional<Pacer::Permit>> Pacer::start_window(Client& client, uint64_t 
 
 void Pacer::finish_window(const Permit& permit, const WindowOutcome& outcome) {
   Client& client = *permit.client;
-  ECVOL_CHECK(window_count_ != 0 && in_flight_bytes_ >= permit.byte_count);
+  const std::optional<uint32_t> slot = client.get_first_target();
   --client.window_count;
-  --window_count_;
-  zero_window_count_ -= permit.byte_count == 0 ? 1 : 0;
-  in_flight_bytes_ -= permit.byte_count;
+  load_ -= WindowLoad::make_single(permit.byte_count);
+  if (slot) slow_targets_.get_load(*slot) -= WindowLoad::make_single(permit.byte_count);
   changed_.notify_all();
   const Duration duration = get_time() - permit.start_time - outcome.idle_duration;
   if (permit.is_deferred) {
@@ -210,12 +248,17 @@ void Pacer::finish_window(const Permit& permit, const WindowOutcome& outcome) {
   if (!outcome.has_transferred || permit.byte_count == 0) return;
   interval_.has_only_scrub &= client.is_scrub;
   interval_.completed_bytes += permit.byte_count;
-  if (permit.is_deferred) return;
+  if (slot) {
+    slow_targets_.add_sample(*slot, {permit.byte_count, permit.start_time, duration, outcome.write_duration},
+                             get_max_delay() / kUsualDelayDivisor, in_flight_limit_);
+  }
+  if (permit.is_deferred || is_slow(slot)) return;
   // The walker may have sized the window under an earlier limit.
   if (permit.start_time < sample_start_time_ || static_cast<double>(permit.byte_count) > in_flight_limit_) return;
   interval_.has_round_trip |= permit.start_time >= interval_.start_time;
   ++interval_.sample_count;
   interval_.duration_sum += duration;
+  interval_.commit_duration_sum += outcome.commit_duration;
   interval_.write_duration_sum += outcome.write_duration;
   interval_.targets = interval_.targets | client.targets;
 }
@@ -242,15 +285,12 @@ Task<> Pacer::run() {
   // The inputs include the controller's earlier terms, whose latencies are no baseline.
   end_interval();
   request_time_ = TimePoint::min();
-  TimePoint unsaturated_time = get_time();  // When windows last ran, or the destage was not behind.
   while (!context_.scope.is_stopped()) {
     if (!has_windows()) {
       const bool is_started =
           co_await context_.scope.wait_until(started_, [this] { return has_windows(); }, get_time() + kIdleInterval);
       if (end_interval().completed_bytes == 0) monitor_.add_to_baseline();
       if (!is_started) restart_search();
-      if (!is_destage_behind_) unsaturated_time = get_time();
-      if (is_started && get_time() >= unsaturated_time + kMinSaturationDuration) enforce_share();
       baseline_due_time_ = std::max(baseline_due_time_, get_time() + kIdleInterval);
       continue;
     }
@@ -259,9 +299,11 @@ Task<> Pacer::run() {
     adapt_limit(interval);
     // At the smallest limit, whatever still misses its target is not delayed by the rebuild.
     const bool is_smallest = in_flight_limit_ == kBlockSize && !is_slow_start_;
-    const bool is_due = monitor_.get_request_count() != 0 && interval.was_limited && get_time() >= baseline_due_time_;
+    // Overdue requests and a lasting backlog decide without a baseline, whose measurement would cost guaranteed bytes.
+    const bool needs_baseline = !are_requests_overdue_ && !(is_destage_behind_ && saturation_.is_saturated());
+    const bool is_due =
+        needs_baseline && monitor_.get_request_count() != 0 && interval.was_limited && get_time() >= baseline_due_time_;
     if (is_smallest || is_due) co_await measure_baselines();
-    unsaturated_time = get_time();
   }
 }
 
@@ -274,7 +316,7 @@ Task<> Pacer::wait_for_samples(Duration min_duration) {
     const bool has_requests = !has_tenants() || is_load_paused() ||
                               elapsed >= (is_slow_start_ ? kMinInterval : kMaxSampleWait) ||
                               request_count_ >= interval_start_request_count_ + kMinRequestCount;
-    if (has_requests && (interval_.has_round_trip || in_flight_bytes_ == 0)) co_return;
+    if (has_requests && (interval_.has_round_trip || get_shared_load().byte_count == 0)) co_return;
     if (is_slow_start_ && interval_.has_round_trip && has_short_queues(interval_)) co_return;
     if (elapsed >= context_.options.absence_timeout) limit_ = "disks";
     co_await sleep_for(std::clamp(elapsed / 4, kPollInterval, kMinInterval));
@@ -292,11 +334,14 @@ Pacer::Interval Pacer::end_interval() {
   // Overdue requests complete rarely, so an interval without a completion keeps the verdict.
   if (monitor_.get_request_count() != 0)
     are_requests_overdue_ = monitor_.get_share_above(context_.options.io_timeout / 10) > kMaxShareAboveGoal;
-  update_share_deficit(now - interval_.start_time);
   is_destage_behind_ = inputs.is_destage_behind;
   is_checksum_log_nearly_full_ = inputs.is_checksum_log_nearly_full;
   has_redundancy_ = inputs.has_redundancy;
   max_read_size_ = inputs.max_read_size;
+  const uint64_t throttle_count =
+      context_.counters.throttled_writes.value + context_.counters.journal_space_waits.value;
+  const bool has_throttled_write = std::exchange(throttle_count_, throttle_count) != throttle_count;
+  saturation_.add_interval(now - interval_.start_time, are_tenants_queued(has_throttled_write));
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
   survivors_ = inputs.survivors;
   // A slot's count starts again when it gets another disk.
@@ -314,7 +359,7 @@ Task<> Pacer::measure_baselines() {
   const double previous_limit = in_flight_limit_;
   const bool was_slow_start = std::exchange(is_slow_start_, false);
   set_in_flight_limit(kBlockSize);
-  co_await context_.scope.wait_until(changed_, [this] { return in_flight_bytes_ <= kBlockSize; });
+  co_await context_.scope.wait_until(changed_, [this] { return get_shared_load().byte_count <= kBlockSize; });
   end_interval();
   co_await wait_for_samples(kMinInterval);
   // With too few requests, a stale baseline would last for another period.
@@ -374,42 +419,31 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
       may_increase_fast = to_seconds(means->measured - means->baseline) < allowed_delay / 4;
     }
   }
-  // An enforced share is the rate around which the limit oscillates.
-  if (is_destage_behind_ && has_redundancy_)
-    return {std::min(factor, kDecreaseFactor), is_share_enforced_ ? "share" : "backlog"};
+  if (is_destage_behind_ && has_redundancy_) return {std::min(factor, kDecreaseFactor), "backlog"};
   if (factor < 1) return {factor, "latency"};
   if (!may_increase_fast) return {weight_factor(kIncreaseFactor), nullptr};
   if (is_slow_start_ || !has_tenants() || is_load_paused()) return {kMaxFactor, nullptr};
   return {weight_factor(get_excess_share(kFastIncreaseScale) > 0 ? kIncreaseFactor : kFastIncreaseFactor), nullptr};
 }
 
-bool Pacer::has_backlog() const {
-  return (is_destage_behind_ && has_redundancy_) || is_checksum_log_nearly_full_;
+bool Pacer::are_tenants_queued(bool has_throttled_write) const {
+  if (is_destage_behind_ || is_checksum_log_nearly_full_) return true;
+  const auto do_most_exceed = [this](Duration latency) {
+    return monitor_.get_share_above(kQueuedLatencyFactor * latency) > 0.5;
+  };
+  // Overdue requests complete rarely, and a set that throttles nothing has another cause for them than its load.
+  if (are_requests_overdue_ || monitor_.get_request_count() == 0) return has_throttled_write;
+  return do_most_exceed(settings_.get_options().latency_goal) &&
+         (has_throttled_write || (base_duration_ && do_most_exceed(*base_duration_)));
 }
 
 double Pacer::get_share_ratio() const {
-  if (is_share_suspended()) return 0;
-  return kShareRatio * (has_redundancy_ && !has_backlog() ? 1 : 2);
-}
-
-Duration Pacer::get_max_share_deficit() const {
-  return kShareSuspensionTimeoutCount * context_.options.io_timeout;
-}
-
-void Pacer::enforce_share() {
-  share_deficit_ = get_max_share_deficit();
-  is_share_enforced_ = true;
-}
-
-// Backlogs that last for most of the time are due to the load alone, which must not stop a rebuild (R5).
-void Pacer::update_share_deficit(Duration elapsed) {
-  share_deficit_ = std::max(share_deficit_ + (is_share_suspended() ? elapsed : -elapsed), Duration());
-  if (share_deficit_ == Duration()) is_share_enforced_ = false;
-  if (share_deficit_ >= get_max_share_deficit()) enforce_share();
+  if (saturation_.is_saturated()) return kSaturatedShareRatio;
+  return has_redundancy_ ? kShareRatio : kShareRatioWithoutRedundancy;
 }
 
 // By Little's law, the windows have the same share of a disk's queue as of its traffic.
-Duration Pacer::estimate_own_delay(const Interval& interval) const {
+double Pacer::get_queue_factor(const Interval& interval) const {
   const auto get_max_share = [this](BitMask slots) {
     double share = 0;
     for (const uint32_t slot : slots) {
@@ -420,10 +454,19 @@ Duration Pacer::estimate_own_delay(const Interval& interval) const {
     }
     return share;
   };
-  const Duration write_duration = std::min(interval.write_duration_sum, interval.duration_sum);
-  return std::chrono::duration_cast<Duration>((write_duration * get_max_share(interval.targets) +
-                                               (interval.duration_sum - write_duration) * get_max_share(survivors_)) /
-                                              static_cast<double>(interval.sample_count));
+  const auto get_mean_seconds = [&](Duration sum) {
+    return to_seconds(std::max(sum, 1ns)) / static_cast<double>(interval.sample_count);
+  };
+  const double write_seconds = get_mean_seconds(interval.write_duration_sum);
+  const double read_seconds = get_mean_seconds(interval.duration_sum - interval.write_duration_sum);
+  const double write_share = get_max_share(interval.targets);
+  const double read_share = get_max_share(survivors_);
+  const double own_seconds = std::max(write_seconds * write_share + read_seconds * read_share, 1e-9);
+  const double lease_seconds = to_seconds(context_.options.lease_duration);
+  return std::max(to_seconds(get_max_delay()) / own_seconds,
+                  std::min({kMaxQueueShare * (write_seconds + read_seconds) / own_seconds,
+                            kMaxStageLeaseFraction * lease_seconds / std::max(write_seconds, read_seconds),
+                            kMaxCommitLeaseFraction * lease_seconds / get_mean_seconds(interval.commit_duration_sum)}));
 }
 
 void Pacer::adapt_limit(const Interval& interval) {
@@ -433,7 +476,8 @@ void Pacer::adapt_limit(const Interval& interval) {
   for (size_t slot = 0; slot < recent_slot_bytes_.size(); ++slot)
     recent_slot_bytes_[slot] =
         recent_slot_bytes_[slot] * kRecentWeight + static_cast<double>(interval.slot_bytes[slot]);
-  if (has_tenants() && !is_load_paused()) {
+  // On a saturated set the gaps would shorten no request's wait, and would keep the rate from following the limit.
+  if (has_tenants() && !is_load_paused() && !saturation_.is_saturated()) {
     read_spacer_.add_interval(interval.completed_bytes, get_time() - interval.start_time);
   } else {
     read_spacer_.reset_rate();
@@ -455,8 +499,8 @@ void Pacer::adapt_limit(const Interval& interval) {
   const auto get_delay_factor = [&](Duration delay) {
     return std::max(kMinFactor, to_seconds(base + delay) / to_seconds(duration));
   };
-  const Duration max_delay = context_.options.lease_duration / kMaxDelayDivisor;
-  Duration usual_delay = std::clamp(base / 2, max_delay / 4, max_delay);
+  const Duration max_delay = get_max_delay();
+  Duration usual_delay = std::clamp(base / 2, max_delay / kUsualDelayDivisor, max_delay);
   if (is_load_paused()) {
     loaded_limit_ = loaded_limit_.value_or(in_flight_limit_);
     // The next burst meets the windows that are in flight.
@@ -477,16 +521,20 @@ void Pacer::adapt_limit(const Interval& interval) {
   if (is_checksum_log_nearly_full_ && factor > kDecreaseFactor)
     std::tie(factor, limit) = std::pair(kDecreaseFactor, "checksum_log");
 
+  // A share of the bytes is too small if the tenants wait for something else, such as CPUs or one slow disk.
+  if (saturation_.is_saturated() && !interval.has_only_scrub && has_short_queues(interval, kSaturatedDelayFactor) &&
+      factor < kIncreaseFactor && delay_factor >= kIncreaseFactor) {
+    std::tie(factor, limit) = std::pair(kIncreaseFactor, "share");
+  }
+
   // The rate is about proportional to the limit. A window transfers its size on k + 1 disks.
-  const double floor_bytes = is_checksum_log_nearly_full_
-                                 ? 0
-                                 : static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
+  const double floor_bytes = static_cast<double>(settings_.get_options().min_bytes_per_second) * recent_seconds_;
   const double share_bytes =
       interval.has_only_scrub ? 0 : recent_tenant_bytes_ * get_share_ratio() / (context_.layout.data_count + 1);
   const double required_factor = std::max(floor_bytes, share_bytes) / recent_window_bytes_;
   const double added_delay_safe_factor = get_delay_factor(max_delay);
   // The tenants' own queues vary by more than `max_delay` in an overload, and a slower rebuild would not shorten them.
-  const double own_delay_factor = to_seconds(max_delay) / to_seconds(std::max(estimate_own_delay(interval), 1ns));
+  const double own_delay_factor = get_queue_factor(interval);
   const double safe_factor = std::max(added_delay_safe_factor, own_delay_factor);
   // The sums and the durations lag behind the limit, so it approaches both bounds in steps.
   const double step_factor =

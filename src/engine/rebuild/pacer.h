@@ -5,8 +5,7 @@
 //   1. The windows' queueing delay stays far below the lease, so no checkpoint waits for long behind them (R4).
 //   2. The rate stays below the operator's cap.
 //   3. The rebuild gets the operator's floor, and a share of all bytes that the disks transfer (R5). A scrub gets
-//      only the floor. A backlog of the destage or a nearly full checksum log suspends the share for a limited time,
-//      and the log also suspends the floor.
+//      only the floor. On a saturated set the share is larger, and includes whatever the windows get with short queues.
 //   4. The tenants' latency stays within its target, and the destage and the checksum table's merge keep up.
 // journal/pacer.md has the measurements.
 #pragma once
@@ -17,6 +16,8 @@
 #include <mutex>
 
 #include "engine/rebuild/latency_monitor.h"
+#include "engine/rebuild/saturation_detector.h"
+#include "engine/rebuild/slow_targets.h"
 #include "engine/rebuild/worker_selector.h"
 #include "engine/session/context.h"
 
@@ -57,7 +58,12 @@ class Pacer {
  public:
   // A sequence of windows. It must outlive their permits.
   struct Client {
+    std::optional<uint32_t> get_first_target() const {
+      return targets.is_empty() ? std::nullopt : std::optional<uint32_t>(*targets.begin());
+    }
+
     bool is_scrub = false;
+    bool is_serial = false;  // It returns each permit before it runs the window.
     BitMask targets;
     // While this holds, the client runs one window at a time, and gets a small share unless no other one waits.
     std::function<bool()> is_deferred = [] { return false; };
@@ -65,6 +71,7 @@ class Pacer {
     // For the pacer.
     bool was_deferred = false;
     size_t window_count = 0;
+    uint64_t next_byte_count = 0;  // While it waits.
     // Its share allows the next window when `preferred_byte_count_` and the time have both reached these.
     uint64_t due_byte_count = 0;
     TimePoint due_time;
@@ -81,7 +88,8 @@ class Pacer {
   struct WindowOutcome {
     bool has_transferred = false;
     Duration idle_duration{};
-    Duration write_duration{};  // On the slowest target.
+    Duration write_duration{};   // On the slowest target.
+    Duration commit_duration{};  // Of the latest checkpoint.
   };
 
   // `count_requests` returns the number of samples in PacerInputs::latencies, at a small fraction of the cost.
@@ -90,8 +98,8 @@ class Pacer {
   // Adapts the limit until the scope stops.
   Task<> run();
 
-  // The most rows that the next window should read.
-  uint64_t get_window_row_count(bool is_deferred = false) const;
+  // The most rows that the next window should read. `slot` is its first target.
+  uint64_t get_window_row_count(std::optional<uint32_t> slot = std::nullopt, bool is_deferred = false) const;
   // Waits until a window may read `byte_count` bytes from each member; zero is for a window that only writes zeros.
   // Returns nothing, and uses no turn, if the scope stops or `is_cancelled` holds. Clients are served in order, so that
   // no rebuild, catch-up or scrub starves another.
@@ -100,7 +108,7 @@ class Pacer {
   // A window has found undecodable rows decodable again. Tenants then wait for the repairs, and not behind them.
   void record_restored_rows() { restoration_time_ = get_time(); }
   WindowWorker& select_worker(std::span<const std::unique_ptr<WindowWorker>> workers) {
-    return selector_.select_worker(workers, is_destage_behind_);
+    return selector_.select_worker(workers, is_destage_behind_ && !saturation_.is_saturated());
   }
   ReadSpacer& get_read_spacer() { return read_spacer_; }
   // What limits the rate, as in SetStatus::pacer_limit.
@@ -118,6 +126,7 @@ class Pacer {
     uint64_t max_in_flight_bytes = 0;
     uint64_t sample_count = 0;  // Completed windows that started under the present limit or a lower one.
     Duration duration_sum{};    // Of those.
+    Duration commit_duration_sum{};
     Duration write_duration_sum{};
     BitMask targets;
     bool has_round_trip = false;  // One of them started in the interval.
@@ -126,34 +135,37 @@ class Pacer {
     bool has_only_scrub = true;  // Of the completed windows.
   };
 
-  bool has_windows() const { return window_count_ != 0 || !waiting_clients_.empty(); }
-  // Returns null if only deferred clients wait, and each has a window in flight.
+  bool has_windows() const { return load_.window_count != 0 || !waiting_clients_.empty(); }
+  // Returns null if each waiting client waits for a window of its own: it is deferred, or its target is slow.
   const Client* select_client() const;
   Permit issue_permit(Client& client, uint64_t byte_count);
   uint64_t get_max_window_size() const;
   size_t get_max_window_count() const;
   uint64_t get_charged_bytes(uint64_t byte_count) const { return byte_count != 0 ? byte_count : get_max_window_size(); }
-  bool has_capacity(uint64_t byte_count) const;
+  bool is_slow(std::optional<uint32_t> slot) const { return slot && slow_targets_.get_slow_slots().contains(*slot); }
+  double get_in_flight_limit(std::optional<uint32_t> slot) const;
+  // The windows that count against `in_flight_limit_`.
+  WindowLoad get_shared_load() const;
+  bool has_capacity(const Client& client) const;
+  void update_slow_targets();
+  Duration get_max_delay() const;
   bool has_tenants() const;
   // Whether a load has suddenly stopped, as it does between bursts.
   bool is_load_paused() const;
   void observe_requests();
-  bool has_short_queues(const Interval& interval) const;
+  bool has_short_queues(const Interval& interval, int goal_factor = 1) const;
   void set_in_flight_limit(double byte_count);
   void restart_search();
   Task<> wait_for_samples(Duration min_duration);
   // Reads the inputs, and starts the next interval.
   Interval end_interval();
   Task<> measure_baselines();
-  bool has_backlog() const;
-  bool is_share_suspended() const { return has_backlog() && !is_share_enforced_; }
+  // Whether the tenants' requests of the last interval have waited for the set's capacity.
+  bool are_tenants_queued(bool has_throttled_write) const;
   // The guaranteed bytes of disk traffic for each byte of the tenants'.
   double get_share_ratio() const;
-  Duration get_max_share_deficit() const;
-  void enforce_share();
-  void update_share_deficit(Duration elapsed);
-  // The part of a window's duration for which the windows' own bytes occupy the disks.
-  Duration estimate_own_delay(const Interval& interval) const;
+  // The largest factor for the in-flight limit that the queues on the target and on the survivors allow (R4).
+  double get_queue_factor(const Interval& interval) const;
   void adapt_limit(const Interval& interval);
   // The factor for the in-flight limit that the tenants call for, and the name of the limit if it is below one.
   std::pair<double, const char*> get_tenant_factor(const Interval& interval) const;
@@ -166,11 +178,10 @@ class Pacer {
 
   std::list<Client*> waiting_clients_;
   uint64_t preferred_byte_count_ = 0;  // Of all windows that were not deferred.
-  size_t window_count_ = 0;
-  size_t zero_window_count_ = 0;
-  uint64_t in_flight_bytes_ = 0;  // Like the limit, of one member.
-  double in_flight_limit_ = kBlockSize;
-  TimePoint sample_start_time_;  // Earlier windows do not show the queues of the present limit.
+  WindowLoad load_;
+  SlowTargets slow_targets_;
+  double in_flight_limit_ = kBlockSize;  // Of one member.
+  TimePoint sample_start_time_;          // Earlier windows do not show the queues of the present limit.
   // The start of the last window on the cap's schedule, and its size. A term starts as if it had just issued a block,
   // so that restarts cannot exceed the cap.
   TimePoint cap_turn_time_ = get_time();
@@ -181,6 +192,7 @@ class Pacer {
   std::optional<Duration> base_duration_;  // Of a window that waits behind no other.
   TimePoint baseline_due_time_;
   LatencyMonitor monitor_;
+  SaturationDetector saturation_;
   WorkerSelector selector_;
   ReadSpacer read_spacer_;
   uint64_t request_count_ = 0;  // As last observed.
@@ -197,13 +209,12 @@ class Pacer {
   double recent_window_bytes_ = 0;
   double recent_tenant_bytes_ = 0;
   TimePoint restoration_time_ = TimePoint::min();
-  Duration share_deficit_{};  // By how much the share has been suspended for longer than it has been in force.
+  uint64_t throttle_count_ = 0;
   uint64_t max_read_size_ = kMaxDiskTransferSize;
   bool has_redundancy_ = true;
   bool are_requests_overdue_ = false;
   bool is_checksum_log_nearly_full_ = false;
   bool is_destage_behind_ = false;
-  bool is_share_enforced_ = false;  // Despite a backlog, until `share_deficit_` is zero.
   std::atomic<const char*> limit_ = "disks";
   Notifier changed_;  // A window has started or finished, or the limit has changed.
   Notifier started_;

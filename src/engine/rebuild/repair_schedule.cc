@@ -53,7 +53,8 @@ RepairAssignment assign_rows(const JobList& batch, uint64_t row_count, uint32_t 
 RepairAssignment schedule_repair(std::span<const RepairJob> jobs, uint64_t row_count, uint32_t slot) {
   JobList remaining_jobs(jobs.begin(), jobs.end());
   std::ranges::sort(remaining_jobs, {}, [&](const RepairJob& job) {
-    const double seconds = static_cast<double>(row_count - job.next_row + job.dirty_row_count) * job.seconds_per_row;
+    const double seconds =
+        static_cast<double>(row_count - job.next_row + kDirtyRowWeight * job.dirty_row_count) * job.seconds_per_row;
     return std::tuple(!job.restores_member, seconds, job.slot);
   });
   const bool has_lost_member = std::ranges::any_of(jobs, &RepairJob::restores_member);

@@ -13,6 +13,9 @@ namespace ecvol {
 
 // A rebuild may be delayed by its remaining time divided by this, so that those behind it can share its reads.
 inline constexpr int kJoinDelayDivisor = 16;
+// A catch-up that goes first still takes turns with a rebuild, and its windows have half as many rows. So it restores
+// redundancy sooner only if the rebuild has this multiple of its rows left.
+inline constexpr uint64_t kDirtyRowWeight = 3;
 
 // The remaining work of one connected disk.
 struct RepairJob {

@@ -50,7 +50,7 @@ bool Walker::has_decodable_damage() const {
 std::vector<uint64_t> Walker::list_marked_rows(uint32_t slot, uint64_t first_row) const {
   const RowRange range{first_row, validity_.get_cursor(slot)};
   if (range.begin >= range.end) return {};
-  const size_t max_count = divide_rounding_up(pacer_.get_window_row_count(get_assignment(slot).is_deferred), 2);
+  const size_t max_count = divide_rounding_up(pacer_.get_window_row_count(slot, get_assignment(slot).is_deferred), 2);
   std::vector<uint64_t> rows = validity_.list_marks(slot, RowMark::kRepairable, range, max_count);
   std::ranges::copy(validity_.list_marks(slot, RowMark::kDirty, range, max_count), std::back_inserter(rows));
   std::ranges::sort(rows);

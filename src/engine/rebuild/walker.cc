@@ -144,8 +144,8 @@ uint64_t Walker::find_allocated_row(uint64_t first_row, uint64_t max_count) cons
   return row;
 }
 
-RowRange Walker::get_window_range(uint64_t first_row, bool is_deferred) const {
-  const uint64_t row_count = pacer_.get_window_row_count(is_deferred);
+RowRange Walker::get_window_range(uint64_t first_row, std::optional<uint32_t> slot, bool is_deferred) const {
+  const uint64_t row_count = pacer_.get_window_row_count(slot, is_deferred);
   return {first_row, std::min(context_.layout.get_row_count(), (first_row / row_count + 1) * row_count)};
 }
 
@@ -236,7 +236,7 @@ Task<bool> Walker::advance_cursors(BitMask group) {
     if (assignment.group != group) break;
     const uint64_t end_row = assignment.end_row;
     const auto get_range = [&] {
-      return RowRange{row, std::min(end_row, get_window_range(row, assignment.is_deferred).end)};
+      return RowRange{row, std::min(end_row, get_window_range(row, first_slot, assignment.is_deferred).end)};
     };
     const uint64_t free_end = std::min(end_row, find_allocated_row(row, zero_sizer.get_row_count()));
     const RowRange range = free_end >= get_range().end ? RowRange{row, free_end} : get_range();

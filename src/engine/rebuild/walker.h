@@ -131,7 +131,8 @@ class Walker {
   bool can_advance_cursor(uint32_t slot) const;
   // The end of the unallocated rows that start at `first_row`, at most `max_count` rows further.
   uint64_t find_allocated_row(uint64_t first_row, uint64_t max_count) const;
-  RowRange get_window_range(uint64_t first_row, bool is_deferred = false) const;
+  RowRange get_window_range(uint64_t first_row, std::optional<uint32_t> slot = std::nullopt,
+                            bool is_deferred = false) const;
 
   Array& array_;
   Context& context_;

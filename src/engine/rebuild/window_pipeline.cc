@@ -44,7 +44,9 @@ Task<bool> WindowPipeline::wait_for_turn(uint64_t byte_count) {
 
 Task<bool> WindowPipeline::wait_for_serial_turn(uint64_t byte_count) {
   co_await completed_.wait_until([this] { return windows_.empty(); });
+  client_.is_serial = true;
   const bool has_turn = co_await wait_for_turn(byte_count);
+  client_.is_serial = false;
   release_permit();
   co_return has_turn;
 }
@@ -75,7 +77,8 @@ Task<> WindowPipeline::process_window(std::list<Window>::iterator entry, std::op
     pacer_.finish_window(*permit,
                          {.has_transferred = window.result.decoded_row_count + window.result.discarded_row_count != 0,
                           .idle_duration = window.result.idle_duration,
-                          .write_duration = window.get_max_write_time()});
+                          .write_duration = window.get_max_write_time(),
+                          .commit_duration = array_.checkpointer.get_commit_duration()});
   }
   const bool has_written =
       window.rows.empty() || !std::ranges::all_of(window.result.written_rows, &std::vector<uint64_t>::empty);
@@ -109,7 +112,9 @@ Task<> WindowPipeline::complete_window(std::list<Window>::iterator entry) {
 void WindowPipeline::abandon_waiting_windows() {
   if (job_.targets.empty() || windows_.empty() || windows_.front().is_processed) return;
   const auto delays_destage = [this](const Window& window) {
-    return window.is_processed && get_time() - window.end_time >= array_.context.timeouts.redundant_read_timeout &&
+    // On disks with long queues, the windows' durations vary by as much as they last.
+    return window.is_processed &&
+           get_time() - window.end_time >= array_.context.timeouts.redundant_read_timeout + window.duration &&
            window.fence->has_delayed_destage();
   };
   is_stalled_ = is_stalled_ || std::ranges::any_of(windows_, delays_destage);

@@ -47,7 +47,7 @@ class PacerShareTest : public testing::Test {
   const EngineOptions options_;
   Counters counters_;
   Context context_{*compute_layout({}, 4 * kGiB), options_, 1, counters_, nullptr, {}};
-  const PacerSettings settings_{{}};
+  PacerSettings settings_{{}};
   Pacer pacer_{context_, settings_, 4, [this] { return read_inputs(); }, [] { return 0; }};
   Pacer::Client client_;
   TimePoint queue_end_time_;
@@ -57,38 +57,57 @@ class PacerShareTest : public testing::Test {
   TaskGroup tasks_;
 };
 
-TEST_F(PacerShareTest, ChecksumLogThatStaysNearlyFullSuspendsTheShareForHalfOfTheTime) {
+TEST_F(PacerShareTest, ChecksumLogThatStaysNearlyFullNeverSuspendsTheShare) {
   is_checksum_log_nearly_full_ = true;
   tasks_.spawn(run_windows());
-  const Duration suspension = 8 * options_.io_timeout;
-  const double share_rate = get_share_rate();
-  for (int round = 0; round < 2; ++round) {
-    EXPECT_LT(measure_rate(suspension - 1s), 0.1 * share_rate) << "round=" << round;
-    EXPECT_STREQ(pacer_.get_limit(), "checksum_log");
-    EXPECT_GT(measure_rate(suspension + 1s), 1.6 * share_rate) << "round=" << round;
-  }
+  executor_.advance_time(2s);
+  for (int second = 0; second < 100; ++second)
+    ASSERT_GT(measure_rate(1s), 2.25 * get_share_rate()) << "second=" << second;
 }
 
-TEST_F(PacerShareTest, BacklogFromBeforeTheFirstWindowBeginsWithTheShareInForce) {
-  is_destage_behind_ = true;
-  executor_.advance_time(3s);
+TEST_F(PacerShareTest, NearlyFullChecksumLogKeepsTheFloor) {
+  constexpr uint64_t kFloor = 60'000'000;
+  settings_.set_options({.min_bytes_per_second = kFloor});
+  is_checksum_log_nearly_full_ = true;
   tasks_.spawn(run_windows());
   executor_.advance_time(2s);
-  EXPECT_GT(measure_rate(2s), 1.6 * get_share_rate());
-  executor_.advance_time(8 * options_.io_timeout);
-  EXPECT_LT(measure_rate(8 * options_.io_timeout - 6s), 0.1 * get_share_rate());
+  EXPECT_GT(measure_rate(2s), 0.9 * kFloor);
 }
 
-TEST_F(PacerShareTest, RecentBacklogSuspendsTheShare) {
+TEST_F(PacerShareTest, BacklogFromBeforeTheFirstWindowBeginsWithTheSaturatedShare) {
   is_destage_behind_ = true;
-  executor_.advance_time(3s);
+  executor_.advance_time(2s);
+  tasks_.spawn(run_windows());
+  executor_.advance_time(300ms);
+  EXPECT_GT(measure_rate(500ms), 2.25 * get_share_rate());
+}
+
+TEST_F(PacerShareTest, ShortBacklogLowersTheRate) {
+  tasks_.spawn(run_windows());
+  executor_.advance_time(1s);
+  ASSERT_GT(measure_rate(1s), 0.9 * kDiskRate);
+  is_destage_behind_ = true;
+  executor_.advance_time(SaturationDetector::kMinDuration - 200ms);
+  EXPECT_LT(measure_rate(150ms), 0.5 * kDiskRate);
+  EXPECT_STREQ(pacer_.get_limit(), "backlog");
   is_destage_behind_ = false;
-  executor_.advance_time(1s);
-  is_destage_behind_ = true;
-  executor_.advance_time(1s);
-  tasks_.spawn(run_windows());
-  executor_.advance_time(2s);
-  EXPECT_LT(measure_rate(2s), 0.1 * get_share_rate());
+  executor_.advance_time(500ms);
+  EXPECT_GT(measure_rate(1s), 0.9 * kDiskRate);
+}
+
+TEST(SaturationDetectorTest, FollowsWhatHoldsForMostOfTheTime) {
+  SaturationDetector detector;
+  const auto run_periods = [&](Duration queued_duration, bool is_saturation_expected) {
+    for (int period = 0; period < 20; ++period) {
+      detector.add_interval(queued_duration, /*are_tenants_queued=*/true);
+      if (period >= 10) EXPECT_EQ(detector.is_saturated(), is_saturation_expected) << "period=" << period;
+      detector.add_interval(1s - queued_duration, /*are_tenants_queued=*/false);
+      if (period >= 10) EXPECT_EQ(detector.is_saturated(), is_saturation_expected) << "period=" << period;
+    }
+  };
+  run_periods(400ms, false);
+  run_periods(600ms, true);
+  run_periods(400ms, false);
 }
 
 }  // namespace

@@ -130,11 +130,11 @@ TEST(RepairScheduleTest, EqualRebuildsShareTheirWindows) {
 }
 
 TEST(RepairScheduleTest, CatchUpIsDeferredOnlyForAShorterRebuildAndDefersNone) {
-  for (const uint64_t dirty_row_count : {10, 30}) {
+  for (const uint64_t dirty_row_count : {6, 7, 30}) {
     const Jobs jobs = {{.slot = 0, .next_row = 80, .seconds_per_row = 1},
                        {.slot = 1, .next_row = kRowCount, .dirty_row_count = dirty_row_count, .seconds_per_row = 1}};
     EXPECT_FALSE(schedule_repair(jobs, kRowCount, 0).is_deferred);
-    EXPECT_EQ(schedule_repair(jobs, kRowCount, 1).is_deferred, dirty_row_count > 20);
+    EXPECT_EQ(schedule_repair(jobs, kRowCount, 1).is_deferred, kDirtyRowWeight * dirty_row_count > 20);
   }
 }
 
