@@ -43,7 +43,7 @@ The stand-in on Emerald Rapids, overloaded by a rebuild at 215,000 writes/s, in 
 | Second | 0.47, 0.63, 0.59 | 23, 15, 20 | 206, 143, 214 |
 | **Present** | 0.44, 0.55, 0.49; 0.53, 0.71, 0.58 | 8, 1.9, 6.0; 2.9, 1.8, 3.5 | 138, 109, 126; 124, 90, 113 |
 
-So the monitor probably still costs an overloaded set about a tenth of its rebuild rate.
+These disks had 1 GiB, and the writes waited for journal space. The monitor probably still costs such a set about a tenth of its rebuild rate.
 
 ## Results
 

@@ -138,3 +138,48 @@ None of these was kept. Each had two or three rebuilds on Zen 3 and one or two o
 | Turns of 64 or 256 KiB; streamed parts of 64 KiB | No gain |
 | 450 to 600 µs between journal records | 1.6 to 2.0 ms for 2.0 to 2.7 in one series on Zen 3, and no gain in two others |
 | Home write rounds of at most 32 blocks | On Zen 3 the destage fell behind, and the p99 was 50 to 110 ms |
+
+## Why the stand-in does not reach 1.4 times the rate at 0.6 times the p99
+
+A timer profile of 2.5 s on Emerald Rapids at `0818905a`, under the uniform load. It spans rebuilds at 1.1 to 1.2 GB/s and the pause between them. The figures are cores, and polling is estimated from its system calls and their callers.
+
+| Threads | CPU time | Sending, with the peer's TCP | Receiving | Polling | The rest |
+|---|---|---|---|---|---|
+| 8 foreground | 8.0 | 2.8 | 0.8 | 2.2 | 2.2 |
+| 6 destage | 5.5 | 1.2 | 1.0 | 0.9 | 2.4 |
+| 12 disks | 9.2 | 3.2 | 1.2 | 2.8 | 2.0 |
+| 12 rebuild, on the disks' CPUs | 2.7 | 0.3 | 1.5 | 0.2 | 0.7 |
+
+Socket calls take 12 of the 19 working cores. Of those, 4.0 copy bytes and 0.7 zero new socket buffers. No function of the NBD client or the channel takes more than 0.1, except the destage's copies out of the read-ahead buffer (at most 0.3).
+
+- **The rate.** During a rebuild at 1.3 GB/s the disks' CPUs work for about 9.7 of 12. At 1.8 GB/s that would be 11.6 (computed).
+- **The p99.** The target is 0.8 to 0.9 ms there. The healthy set already has 0.62 to 0.74, and the undisturbed intervals of a rebuild have 0.9 to 1.4.
+- **Stalls.** The profile also has 10 gaps of 2 to 34 ms in which a CPU took no sample, while the host reported under 0.01 CPUs of steal. Each kill of a disk is followed by an interval with a p99 of 2 to 3 ms, which was not traced.
+
+The only idle time beside the disks' is the foreground's polling, so the next attempt gave some of those CPUs to rebuild threads. It ran on a Zen 3 host with Linux 6.18, where the load alone nearly saturates the set.
+The host's speed drifted, and the rows with `87ec21c7` include [a defect of the CPU monitor](preempted-threads.md#the-monitor). Each row has three rebuilds of 2 GiB disks. None was kept.
+
+| Variant | GB/s | Write p99, ms |
+|---|---|---|
+| 5.0.0 | 0.49, 0.46, 0.34 | 5.2, 5.5, 4.7 |
+| `87ec21c7` without the monitor | 0.58, 0.60, 0.36 | 24, 3.0, 5.4 |
+| `87ec21c7` | 0.20, 0.18, 0.52 | 277, 839, 9.4 |
+| 7 foreground, 5 destage and 14 rebuild threads | 0.19, 0.08, 0.05 | 1,640, 671, 3,090 |
+| One background turn in each iteration | 0.48, 0.43, 0.30 | 3.6, 4.6, 29 |
+| A time slice of 1.2 ms for the rebuild threads | 0.25, 0.18, 0.37 | 143, 260, 13 |
+| 200 µs between journal records | 0.19, 0.30, 0.18 | 124, 16, 264 |
+| 450 µs | 0.25, 0.50, 0.23 | 185, 3.4, 25 |
+| A floor of 3 GB/s | 0.28, 0.30, 0.18 | 1,410, 587, 688 |
+
+So a division of the threads that might suit a fast host overloads a slow one. A trace of context switches there showed that a rebuild thread keeps a disk's CPU for 79 µs at the median and 296 µs at the 90th percentile, weighted by time.
+
+Against 5.0.0 on the same stand-in disks of 2 GiB: Emerald Rapids, under 0.01 CPUs of steal, two alternating sets of three rebuilds, without a read-back.
+
+| Controller | GB/s | Write p99, ms | Write p50, ms |
+|---|---|---|---|
+| 5.0.0 | 1.36, 1.59, 1.64; 1.50, 1.68, 1.59 | 3.3, 1.6, 1.4; 3.5, 1.5, 1.3 | 0.40 to 0.44 |
+| `0f389a93` | 0.91, 1.55, 1.72; 1.68, 1.82, 1.78 | 3.0, 3.1, 2.6; 3.7, 2.1, 2.3 | 0.39 to 0.41 |
+
+**The median rate is 1.07 times as high, and the p99 is worse.** Its excess comes in episodes of 2 to 5 ms that delay reads and writes alike. They also showed at `0818905a`, before the CPU monitor, and were not traced.
+
+What is left is to send less. The healthy load takes 970,000 packets and 7.4 written bytes for each tenant byte, and four copies of each small journal record are most of the bytes. Records shared between lanes would save about two cores, by an earlier prototype, and need a new journal design.
