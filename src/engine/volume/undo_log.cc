@@ -7,6 +7,8 @@ namespace {
 
 // With its key block, such a request fits one record.
 constexpr size_t kMaxRequestCopyCount = 60;
+// Other volumes' writes share the record, so a request that takes the keys of several writes stays small.
+constexpr size_t kMaxSharedRequestBlockCount = 20;
 // A scan reads as many key blocks at once as it has found in the extent, within these limits.
 constexpr uint64_t kMinScanKeyBlockCount = 8;
 constexpr uint64_t kMaxScanKeyBlockCount = 64;
@@ -113,7 +115,8 @@ Task<Result<bool>> UndoLog::scan_keys(UndoPosition& cursor, std::optional<uint64
   // An error matters only if the block is a key block.
   const Status status = co_await services_.lane.read_blocks(addresses, store_block, deadline);
   for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
-    if (block_index != 0 && block_index % kMinScanKeyBlockCount == 0) co_await yield_execution();
+    // The keys of one block take up to 100 µs in an index.
+    if (block_index != 0) co_await yield_execution();
     const Block& block = blocks[block_index];
     if (!block) co_return absl::IsDataLoss(status) ? make_damage_error() : status;
     const std::optional<KeyBlock> keys = KeyBlock::decode_block(get_key_block_id(cursor), block);
@@ -318,15 +321,28 @@ Task<Status> UndoLog::append_merged_blocks(std::span<OldBlock> blocks, std::func
   co_return absl::CancelledError("the log takes no further keys");
 }
 
-// A key commits in one request with its copy (N2).
+// A key commits in one request with its copy (N2). If the last request still waits and has the same key block, it takes
+// these keys too, which then commit even earlier before their writes (N1).
 void UndoLog::enqueue_keys(std::vector<BlockWrite> copies) {
+  const Layout& layout = context_.layout;
   const KeyBlockId id = get_key_block_id({head_.extent_index, head_.key_count - 1});
-  const auto request = std::make_shared<WriteRequest>();
-  request->writes = std::move(copies);
-  request->writes.push_back({get_key_block_address(context_.layout, extents_[id.extent_index], id.key_block_index),
-                             head_block_.encode_block(id)});
+  const uint64_t key_address = get_key_block_address(layout, extents_[id.extent_index], id.key_block_index);
+  std::vector<BlockWrite> writes = std::move(copies);
+  writes.push_back({key_address, head_block_.encode_block(id)});
   if (head_block_.is_full()) head_block_ = {};
-  has_uncommitted_keys();
+  if (has_uncommitted_keys() && queued_requests_.back().request->state == WriteRequest::State::kQueued) {
+    std::vector<BlockWrite>& last_writes = queued_requests_.back().request->writes;
+    const size_t max_count = std::min<uint64_t>(
+        {kMaxSharedRequestBlockCount, layout.get_request_part_block_count(), layout.max_request_block_count});
+    if (last_writes.back().address == key_address && last_writes.size() - 1 + writes.size() <= max_count) {
+      last_writes.pop_back();
+      std::ranges::move(writes, std::back_inserter(last_writes));
+      queued_requests_.back().end = head_;
+      return;
+    }
+  }
+  const auto request = std::make_shared<WriteRequest>();
+  request->writes = std::move(writes);
   queued_requests_.push_back({request, head_});
   services_.enqueue_request(request);
 }
@@ -369,21 +385,24 @@ Task<Status> UndoLog::wait_for_extents(std::span<const OldBlock> blocks, Request
   co_return can_continue ? Status() : context_.make_wait_error("the allocation of an extent");
 }
 
-Task<Status> UndoLog::update_index(RequestDeadline deadline) {
+Task<Status> UndoLog::update_loaded_keys(LoadedKeys& keys, RequestDeadline deadline) {
   if (!is_loaded_) ECVOL_CO_RETURN_IF_ERROR(co_await wait_until_loaded(deadline));
   if (!is_loaded_) co_return absl::NotFoundError("the snapshot is deleted or has expired");
   has_uncommitted_keys();
-  const auto insert_entry = [this](uint64_t block, UndoEntry entry) { index_.insert_entry(block, entry); };
+  const auto insert_entry = [&keys](uint64_t block, UndoEntry entry) {
+    if (keys.has_entries) return keys.entries.insert_entry(block, entry);
+    keys.blocks.insert_block(block);
+  };
   for (const UndoPosition end = committed_end_;;) {
-    index_use_time_ = get_time();
-    if (!std::exchange(has_index_timer_, true))
-      context_.scope.get_tasks().spawn(release_idle_index(shared_from_this()));
-    if (index_end_ >= end) co_return Status{};
+    keys.use_time = get_time();
+    if (!std::exchange(keys.has_timer, true))
+      context_.scope.get_tasks().spawn(release_idle_keys(shared_from_this(), keys));
+    if (keys.end >= end) co_return Status{};
     // Another reader's scan is awaited only briefly, because it may wait for a damaged row until a later deadline.
-    const auto has_progress = [this, start = index_end_] { return index_scan_count_ == 0 || index_end_ != start; };
+    const auto has_progress = [&keys, start = keys.end] { return keys.scan_count == 0 || keys.end != start; };
     const TimePoint wait_end = std::min(services_.sessions.get_wake_time(deadline, get_time()),
                                         get_time() + context_.timeouts.late_request_duration);
-    if (index_scan_count_ != 0 && co_await changed_.wait_until(has_progress, wait_end)) continue;
+    if (keys.scan_count != 0 && co_await changed_.wait_until(has_progress, wait_end)) continue;
     if (services_.index_bytes >= context_.options.max_snapshot_index_bytes) {
       co_return make_error(ErrorCode::kResourceExhausted,
                            "the indexes of the snapshots that are being read have reached "
@@ -391,33 +410,32 @@ Task<Status> UndoLog::update_index(RequestDeadline deadline) {
                            context_.options.max_snapshot_index_bytes);
     }
     // Concurrent scans insert the same keys in the same order.
-    UndoPosition cursor = index_end_;
-    ++index_scan_count_;
+    UndoPosition cursor = keys.end;
+    ++keys.scan_count;
     const Result<bool> is_finished = co_await read_keys(cursor, insert_entry, deadline);
-    --index_scan_count_;
-    index_end_ = std::max(index_end_, cursor);
+    --keys.scan_count;
+    keys.end = std::max(keys.end, cursor);
     if (!is_finished.value_or(true)) *services_.index_load_time = get_time();
-    services_.index_bytes += index_.get_memory_size() - std::exchange(charged_index_size_, index_.get_memory_size());
+    const uint64_t size = keys.entries.get_memory_size() + keys.blocks.get_memory_size();
+    services_.index_bytes += size - std::exchange(keys.charged_size, size);
     changed_.notify_all();
     if (!is_finished.ok()) co_return is_finished.status();
   }
 }
 
-Task<> UndoLog::release_idle_index([[maybe_unused]] std::shared_ptr<UndoLog> self) {
+Task<> UndoLog::release_idle_keys([[maybe_unused]] std::shared_ptr<UndoLog> self, LoadedKeys& keys) {
   while (true) {
     // A read needs the indexes of several logs, so none of them is idle while another one is loaded.
-    const Duration idle_duration = get_time() - std::max(index_use_time_, *services_.index_load_time);
-    const bool is_kept = !is_dropped_ && charged_index_size_ >= kLargeIndexSize &&
+    const Duration idle_duration = get_time() - std::max(keys.use_time, *services_.index_load_time);
+    const bool is_kept = !is_dropped_ && keys.charged_size >= kLargeIndexSize &&
                          idle_duration < kLargeIndexIdleTimeout &&
                          services_.index_bytes <= context_.options.max_snapshot_index_bytes / 2;
-    if (idle_duration >= kIndexIdleTimeout && index_scan_count_ == 0 && !is_kept) break;
+    if (idle_duration >= kIndexIdleTimeout && keys.scan_count == 0 && !is_kept) break;
     if (!co_await context_.scope.sleep_for(std::max(kIndexIdleTimeout - idle_duration, kIndexMemoryPollInterval)))
       co_return;
   }
-  services_.index_bytes -= std::exchange(charged_index_size_, 0);
-  index_ = {};
-  index_end_ = {};
-  has_index_timer_ = false;
+  services_.index_bytes -= keys.charged_size;
+  keys = {.has_entries = keys.has_entries};
 }
 
 }  // namespace ecvol

@@ -87,8 +87,11 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
 
   // Makes get_index() cover all keys that are committed now, until the caller's next suspension. After an error it has
   // a prefix of them.
-  Task<Status> update_index(RequestDeadline deadline);
-  const UndoIndex& get_index() const { return index_; }
+  Task<Status> update_index(RequestDeadline deadline) { return update_loaded_keys(index_, deadline); }
+  const UndoIndex& get_index() const { return index_.entries; }
+  // The same without the keys' entries, in one bit for each block.
+  Task<Status> update_changed_blocks(RequestDeadline deadline) { return update_loaded_keys(changes_, deadline); }
+  const ChangedBlocks& get_changed_blocks() const { return changes_.blocks; }
   // Passes some committed keys from `cursor` on to `consumer`, in their order, and advances `cursor` over them. Returns
   // whether no committed key follows. After an error, `cursor` is at the unreadable key.
   Task<Result<bool>> read_keys(UndoPosition& cursor, KeyConsumer consumer, RequestDeadline deadline);
@@ -103,6 +106,18 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   struct QueuedRequest {
     std::shared_ptr<WriteRequest> request;
     UndoPosition end;
+  };
+
+  // The keys that readers have loaded, which are released when they are idle.
+  struct LoadedKeys {
+    bool has_entries = false;  // Selects which of the next two fields gets the keys.
+    UndoIndex entries{};
+    ChangedBlocks blocks{};
+    UndoPosition end{};
+    TimePoint use_time{};
+    uint64_t charged_size = 0;  // Its part of `index_bytes`.
+    size_t scan_count = 0;      // In progress.
+    bool has_timer = false;
   };
 
   KeyBlockId get_key_block_id(UndoPosition position) const {
@@ -126,7 +141,8 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   Task<> load_keys(std::shared_ptr<UndoLog> self);
   void enqueue_keys(std::vector<BlockWrite> copies);
   Task<> allocate_extents(std::shared_ptr<UndoLog> self, size_t count, bool may_expire);
-  Task<> release_idle_index(std::shared_ptr<UndoLog> self);
+  Task<Status> update_loaded_keys(LoadedKeys& keys, RequestDeadline deadline);
+  Task<> release_idle_keys(std::shared_ptr<UndoLog> self, LoadedKeys& keys);
 
   const UndoLogServices services_;
   Context& context_;
@@ -138,11 +154,8 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   UndoPosition committed_end_;  // As of the last has_uncommitted_keys(). Earlier extents never change.
   SavedBlocks saved_blocks_;
   BlockageRecord load_blockage_;  // Damage that holds the load up holds its waiters up too.
-  UndoIndex index_;
-  UndoPosition index_end_;
-  TimePoint index_use_time_;
-  uint64_t charged_index_size_ = 0;   // Its part of `index_bytes`.
-  size_t index_scan_count_ = 0;       // In progress.
+  LoadedKeys index_{.has_entries = true};
+  LoadedKeys changes_;
   size_t prefetch_extent_count_ = 0;  // The size of `extents_` at the last allocation ahead.
   size_t pin_count_ = 0;
   bool is_loaded_ = true;
@@ -152,7 +165,6 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   bool is_dropped_ = false;
   bool is_allocating_ = false;
   bool has_allocation_failed_ = false;
-  bool has_index_timer_ = false;
   Notifier changed_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kSnapshotPartSize = 640 * kKiB;
 constexpr uint64_t kMaxChangeQuerySize = 128 * kMiB;
+// An NBD reply has no space for more.
+constexpr size_t kMaxChangeRunCount = 2048;
 
 }  // namespace
 
@@ -195,15 +197,15 @@ Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotI
                          std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id));
   for (auto log = logs.begin(); log != logs.end() && status.ok(); ++log) {
     if ((*log)->has_uncommitted_keys()) status = co_await wait_for_save(last_save_, deadline);
-    if (status.ok()) status = co_await (*log)->update_index(deadline);
-    (*log)->get_index().visit_entries(blocks, [&](uint64_t block, UndoEntry) { changes[block - blocks.begin] = 1; });
+    if (status.ok()) status = co_await (*log)->update_changed_blocks(deadline);
+    (*log)->get_changed_blocks().visit_blocks(blocks, [&](uint64_t block) { changes[block - blocks.begin] = 1; });
   }
   const bool has_all_keys = !absl::IsDataLoss(status);
   ECVOL_CO_RETURN_IF_ERROR(co_await confirm_snapshot(snapshot, has_all_keys ? status : Status(), deadline));
   ECVOL_CO_RETURN_IF_ERROR(check_earlier_snapshot());
   std::vector<ChangeRun> runs;
   if (!has_all_keys) std::ranges::fill(changes, 1);
-  for (size_t index = 0; index < changes.size();) {
+  for (size_t index = 0; index < changes.size() && runs.size() < kMaxChangeRunCount;) {
     const bool is_changed = changes[index] != 0;
     index = std::min(changes.find(is_changed ? '\0' : '\1', index), changes.size());
     const uint64_t run_end = std::min(end, (blocks.begin + index) * kBlockSize);

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
+#include "base/mix_bits.h"
+
 namespace ecvol {
 namespace {
 
@@ -17,6 +21,21 @@ TEST(SavedBlocksTest, FindsTheFirstGapAcrossWordsAndChunks) {
     EXPECT_FALSE(saved.contains(gap));
     EXPECT_TRUE(saved.contains(gap + 1));
   }
+}
+
+TEST(ChangedBlocksTest, VisitsExactlyTheBlocksOfARange) {
+  const std::vector<uint64_t> blocks = {0, 1, 63, 64, 1023, 1024, 1025, 5000, uint64_t{1} << 20};
+  ChangedBlocks changes;
+  for (const uint64_t block : blocks) changes.insert_block(block);
+  for (const uint64_t begin : blocks) {
+    for (const uint64_t end : blocks) {
+      if (end < begin) continue;
+      std::vector<uint64_t> visited_blocks;
+      changes.visit_blocks({begin, end}, [&](uint64_t block) { visited_blocks.push_back(block); });
+      EXPECT_EQ(visited_blocks, std::vector(std::ranges::find(blocks, begin), std::ranges::find(blocks, end)));
+    }
+  }
+  EXPECT_LT(changes.get_memory_size(), kKiB);
 }
 
 TEST(UndoIndexTest, KeepsTheFirstEntryOfEachBlock) {
@@ -35,6 +54,24 @@ TEST(UndoIndexTest, KeepsTheFirstEntryOfEachBlock) {
   EXPECT_FALSE(index.may_hold_data({0, 1024}));
   EXPECT_TRUE(index.may_hold_data({0, 1025}));
   EXPECT_FALSE(index.may_hold_data({1025, 5000}));
+}
+
+TEST(UndoIndexTest, AgreesWithAMapWhenInsertionsAndLookupsAlternate) {
+  for (const uint64_t lookup_interval : {1, 7, 3000, 50'000}) {
+    UndoIndex index;
+    std::map<uint64_t, uint64_t> addresses;
+    for (uint64_t address = 1; address <= 50'000; ++address) {
+      const uint64_t block = mix_bits(address) % 3000;
+      index.insert_entry(block, {UndoKind::kCopy, address});
+      addresses.try_emplace(block, address);
+      if (address % lookup_interval != 0) continue;
+      const uint64_t other_block = mix_bits(~address) % 3000;
+      ASSERT_EQ(index.find_entry(other_block).value_or(UndoEntry()).address,
+                addresses.contains(other_block) ? addresses.at(other_block) : 0);
+    }
+    for (const auto& [block, address] : addresses) ASSERT_EQ(index.find_entry(block).value().address, address);
+    EXPECT_LT(index.get_memory_size(), 9 * 3072);
+  }
 }
 
 TEST(KeyBlockTest, DecodesOnlyWithItsId) {
