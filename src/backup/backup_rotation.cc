@@ -7,6 +7,7 @@
 
 #include "admin/backup_job.h"
 #include "backup/backup_plan.h"
+#include "backup/job_concurrency.h"
 #include "backup/send_plan.h"
 
 namespace ecvol {
@@ -22,7 +23,7 @@ constexpr Duration kFreeingTimeout = 60s;
 constexpr Duration kPollInterval = 50ms;
 // A sender has no connection for a moment between its steps.
 constexpr Duration kSenderIdleTimeout = 1s;
-// Another sender loses its claim if it stores no progress for this long.
+// Another sender loses its claim if it neither stores progress nor sends a request for this long, or twice that.
 constexpr Duration kSenderProgressTimeout = 60s;
 // Applies after the command's own timeout too.
 constexpr Duration kRecordTimeout = 3s;
@@ -73,6 +74,8 @@ struct VolumeRun {
   Status snapshot_status{};  // Why it has no new snapshot.
   bool has_repeated_send = false;
   bool is_finished = false;
+  bool is_alone = true;      // No other volume's steps run beside its own.
+  bool is_deferred = false;  // Its send has lacked space or memory, which the other sends may have held.
 };
 
 using VolumeRuns = std::vector<VolumeRun*>;
@@ -101,10 +104,23 @@ Status wait_for_freeing(const AdminClient& admin) {
   return {};
 }
 
+// A send stores its progress only after 256 MiB, which may take minutes when many sends share a slow disk or link.
+Result<uint64_t> load_request_count(const AdminClient& admin, const std::string& identity) {
+  const Result<Json> volumes = admin.send_request("volume/statistics");
+  ECVOL_RETURN_IF_ERROR(volumes.status());
+  for (const Json& volume : *volumes) {
+    if (volume.at("identity") == identity)
+      return volume.at("read").at("request_count").get<uint64_t>() +
+             volume.at("write").at("request_count").get<uint64_t>();
+  }
+  return 0;
+}
+
 // A job with another label may be sending to the same volume, and a new claim would end that send.
 Status wait_for_other_sender(const AdminClient& admin, const std::string& identity) {
   TimePoint connection_time = Clock::now();
   TimePoint progress_time = connection_time;
+  std::optional<uint64_t> request_count;
   for (Json progress;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<Json> volume = admin.send_request("volume/show", {{"name", identity}});
     if (!volume.ok() || volume->at("send_stage") == "none") return volume.status();
@@ -113,7 +129,11 @@ Status wait_for_other_sender(const AdminClient& admin, const std::string& identi
                             [](const Json& entry) { return entry.at("role") != "read-only"; }))
       connection_time = now;
     if (std::exchange(progress, volume->at("send_progress")) != volume->at("send_progress")) progress_time = now;
-    if (now >= connection_time + kSenderIdleTimeout || now >= progress_time + kSenderProgressTimeout) return {};
+    if (now >= connection_time + kSenderIdleTimeout) return {};
+    if (request_count && now < progress_time + kSenderProgressTimeout) continue;
+    const Result<uint64_t> count = load_request_count(admin, identity);
+    if (!count.ok() || std::exchange(request_count, *count) == *count) return count.status();
+    progress_time = now;
   }
 }
 
@@ -131,8 +151,8 @@ class BackupRotation {
   }
 
  private:
-  const AdminClient& get_source_admin() const { return source_.get_endpoint().admin; }
-  const AdminClient& get_target_admin() const { return target_.get_endpoint().admin; }
+  AdminClient get_source_admin() const { return source_.get_endpoint().admin; }
+  AdminClient get_target_admin() const { return target_.get_endpoint().admin; }
   std::string get_target_name(const VolumeRun& run) const { return options_.target_prefix + run.volume.name; }
 
   Status back_up_volumes() {
@@ -146,24 +166,23 @@ class BackupRotation {
     ECVOL_RETURN_IF_ERROR(target_.connect());
     if (source_.get_status().is_catalog_damaged)
       return absl::DataLossError("the set's catalog is damaged, so it may hide volumes and takes no snapshot");
-    const std::string& target_uuid = target_.get_status().set_uuid;
+    const std::string target_uuid = target_.get_status().set_uuid;
     if (options_.volumes.empty()) skip_returning_volumes(compute_job_id(target_uuid));
     job_ = {.label = options_.label,
             .keep_count = options_.keep_count,
             .creator = compute_job_id(target_uuid + "/" + options_.target_prefix),
             .source_set_id = compute_job_id(source_.get_status().set_uuid)};
     VolumeRuns runs;
-    for (VolumeRun& run : runs_) {
-      if (run_steps(run)) runs.push_back(&run);
-    }
+    for (VolumeRun& run : runs_) runs.push_back(&run);
+    runs = run_all_steps(runs);
     if (runs.empty()) return {};
     const Result<std::string> name = create_snapshots(runs);
     ECVOL_RETURN_IF_ERROR(name.status());
     for (VolumeRun* run : runs) {
       run->progress = {.new_name = *name, .open_backup_ids = run->progress.open_backup_ids};
       run->has_repeated_send = false;
-      run->is_finished = run_steps(*run);
     }
+    for (VolumeRun* run : run_all_steps(runs)) run->is_finished = true;
     return {};
   }
 
@@ -260,13 +279,22 @@ class BackupRotation {
     create_groups(name, {middle, runs.end()});
   }
 
-  // Reports an error, and returns whether there was none.
-  bool run_steps(VolumeRun& run) {
-    const Status status = run_with_failover(source_, target_, [&] { return run_remaining_steps(run); });
-    if (status.ok()) return true;
-    const bool is_send = !run.progress.new_name.empty() && run.progress.sent_id.empty() && run.snapshot_status.ok();
-    handlers_.handle_result(run.volume.name + (is_send ? "/" + run.progress.new_name : ""), status);
-    return false;
+  // Reports the errors, and returns the volumes that had none.
+  VolumeRuns run_all_steps(VolumeRuns runs) {
+    process_volumes(runs.size(), kMaxConcurrentSendCount, [&](size_t index, bool is_alone) {
+      VolumeRun& run = *runs[index];
+      run.is_alone = is_alone;
+      const Status status = run_with_failover(source_, target_, [&] { return run_remaining_steps(run); });
+      run.is_alone = true;
+      if (std::exchange(run.is_deferred, false)) return false;
+      if (status.ok()) return true;
+      const bool is_send = !run.progress.new_name.empty() && run.progress.sent_id.empty() && run.snapshot_status.ok();
+      handlers_.handle_result(run.volume.name + (is_send ? "/" + run.progress.new_name : ""), status);
+      runs[index] = nullptr;
+      return true;
+    });
+    std::erase(runs, nullptr);
+    return runs;
   }
 
   // Each step is chosen from the stored state, so that a repetition needs no knowledge of what has taken effect.
@@ -329,7 +357,7 @@ class BackupRotation {
     }
   }
 
-  Status send_backup(VolumeRun& run, const BackupStep& step, const PlannedVolume& target) const {
+  Status send_backup(VolumeRun& run, const BackupStep& step, const PlannedVolume& target) {
     BackupProgress& progress = run.progress;
     if (progress.is_target_full) ECVOL_RETURN_IF_ERROR(wait_for_freeing(get_target_admin()));
     if (!target.identity.empty()) ECVOL_RETURN_IF_ERROR(wait_for_other_sender(get_target_admin(), target.identity));
@@ -350,8 +378,13 @@ class BackupRotation {
       volume->owner = target.owner;
       return store_owner(*volume, step.owner);
     };
-    send.missing_bytes = &progress.missing_bytes;
+    send.missing_bytes = run.is_alone ? &progress.missing_bytes : nullptr;
+    send.get_queue_depth = [this] { return queue_depth_selector_.get_queue_depth(); };
+    const auto registration = queue_depth_selector_.register_send();
     Result<SendReport> report = send_snapshot(source_.get_endpoint(), target_.get_endpoint(), send);
+    // No backup is deleted for space that another send has reserved.
+    run.is_deferred = absl::IsResourceExhausted(report.status()) && !run.is_alone;
+    if (run.is_deferred) return report.status();
     if (absl::IsResourceExhausted(report.status())) report = replace_space_advice(report.status());
     if (report.ok()) {
       progress.sent_id = step.snapshot.id;
@@ -406,6 +439,7 @@ class BackupRotation {
   SetConnection& target_;
   const BackupOptions& options_;
   const BackupHandlers& handlers_;
+  QueueDepthSelector queue_depth_selector_{source_, target_};
   BackupJob job_;
   std::vector<VolumeRun> runs_;
   bool has_missing_volume_ = false;

@@ -16,6 +16,7 @@ struct BackupOptions {
   SendOptions send;  // Without the names.
 };
 
+// Several threads call them at once.
 struct BackupHandlers {
   // Called with VOLUME/SNAPSHOT for each send, and with VOLUME for any other error. An error means that the volume has
   // no new backup, or that an old one could not be deleted.

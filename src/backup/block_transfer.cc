@@ -10,7 +10,6 @@ namespace ecvol {
 namespace {
 
 constexpr uint64_t kMaxTransferSize = 256 * kKiB;
-constexpr size_t kQueueDepth = 128;
 
 class WindowTransfer {
  public:
@@ -57,7 +56,8 @@ class WindowTransfer {
       std::ranges::move(list_ranges(window_, max_length, blocks & part), std::back_inserter(ranges));
     std::span<const ByteRange> remaining_ranges = ranges;
     std::vector<Task<Status>> workers;
-    while (workers.size() < std::min(kQueueDepth, ranges.size())) workers.push_back(run_worker(remaining_ranges));
+    for (size_t count = std::min(target_.get_queue_depth(), ranges.size()); count > 0; --count)
+      workers.push_back(run_worker(remaining_ranges));
     return start_with_future(target_.get_loop(), run_all_checked(std::move(workers))).get();
   }
 

@@ -18,15 +18,20 @@ BlockMask select_all_blocks(ByteRange window);
 // An NBD server also replies EIO in an outage and for a deleted snapshot. This returns such a cause, if there is one.
 using AvailabilityCheck = std::function<Status()>;
 
+// The requests that one transfer keeps in flight. It is called for each window.
+using QueueDepthFunction = std::function<size_t()>;
+
 // Its methods block, and must not be called on `loop`.
 class ExportClient {
  public:
   // With a `bitmap_name`, read_mask() returns that bitmap. Requests fail with kDeadlineExceeded at `deadline`, and with
   // kUnavailable once the server has answered none for a minute.
   static Result<ExportClient> connect(EventLoop& loop, const HostPort& address, const std::string& export_name,
-                                      TimePoint deadline, const std::string& bitmap_name = {});
+                                      TimePoint deadline, QueueDepthFunction get_queue_depth,
+                                      const std::string& bitmap_name = {});
 
   EventLoop& get_loop() const { return *loop_; }
+  size_t get_queue_depth() const { return get_queue_depth_(); }
   // Runs on the loop.
   Task<Status> run_request(NbdCommand command, ByteRange range, const void* buffer = nullptr) const;
 
@@ -37,14 +42,20 @@ class ExportClient {
  private:
   class Connection;
 
-  ExportClient(EventLoop& loop, std::string name, bool is_bitmap, std::shared_ptr<Connection> connection)
-      : loop_(&loop), name_(std::move(name)), is_bitmap_(is_bitmap), connection_(std::move(connection)) {}
+  ExportClient(EventLoop& loop, std::string name, bool is_bitmap, QueueDepthFunction get_queue_depth,
+               std::shared_ptr<Connection> connection)
+      : loop_(&loop),
+        name_(std::move(name)),
+        is_bitmap_(is_bitmap),
+        get_queue_depth_(std::move(get_queue_depth)),
+        connection_(std::move(connection)) {}
 
   Status describe_error(const Status& status, ByteRange range) const;
 
   EventLoop* loop_;
   std::string name_;
   bool is_bitmap_;
+  QueueDepthFunction get_queue_depth_;
   std::shared_ptr<Connection> connection_;
 };
 

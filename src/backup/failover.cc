@@ -24,6 +24,21 @@ SetConnection::SetConnection(std::vector<AdminClient> controllers, std::optional
       deadline_(deadline),
       endpoint_{controllers_.front().copy_with_deadline(deadline), std::move(nbd_address)} {}
 
+SendEndpoint SetConnection::get_endpoint() const {
+  const std::lock_guard lock(mutex_);
+  return endpoint_;
+}
+
+SetStatus SetConnection::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+Status SetConnection::get_error() const {
+  const std::lock_guard lock(mutex_);
+  return error_;
+}
+
 std::vector<AdminClient> SetConnection::list_candidates() const {
   std::vector<AdminClient> candidates = controllers_;
   if (status_.set_uuid.empty()) return candidates;
@@ -34,6 +49,7 @@ std::vector<AdminClient> SetConnection::list_candidates() const {
 }
 
 Status SetConnection::connect() {
+  const std::lock_guard lock(mutex_);
   const TimePoint deadline = std::min<TimePoint>(deadline_, Clock::now() + kFailoverTimeout);
   while (error_.ok()) {
     Status error;

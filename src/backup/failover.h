@@ -1,20 +1,23 @@
 // Follows the active controllers of a transfer's two sets.
 #pragma once
 
+#include <mutex>
+
 #include "backup/snapshot_sender.h"
 
 namespace ecvol {
 
+// Thread-safe. The getters wait for a connect() that is in progress.
 class SetConnection {
  public:
   // `controllers` is not empty. Once one has answered, the sockets beside theirs count too if they are of its set.
   SetConnection(std::vector<AdminClient> controllers, std::optional<HostPort> nbd_address, TimePoint deadline);
 
-  const SendEndpoint& get_endpoint() const { return endpoint_; }
+  SendEndpoint get_endpoint() const;
   // As of the last connect().
-  const SetStatus& get_status() const { return status_; }
+  SetStatus get_status() const;
   // Of the first connect() that has failed. Every later one fails at once.
-  const Status& get_error() const { return error_; }
+  Status get_error() const;
   // Whether it has an agent or several controllers.
   bool has_alternative() const { return endpoint_.nbd_address || controllers_.size() > 1; }
   // Waits for a controller that serves.
@@ -25,6 +28,7 @@ class SetConnection {
 
   const std::vector<AdminClient> controllers_;
   const TimePoint deadline_;
+  mutable std::mutex mutex_;
   SendEndpoint endpoint_;
   SetStatus status_;
   Status error_;

@@ -177,7 +177,8 @@ class SnapshotSender {
                                    const std::string& export_name, const std::string& bitmap_name = {}) const {
     const Result<HostPort> address = find_nbd_address(endpoint, volume.listen_address);
     ECVOL_RETURN_IF_ERROR(address.status());
-    Result<ExportClient> client = ExportClient::connect(loop_, *address, export_name, options_.deadline, bitmap_name);
+    Result<ExportClient> client =
+        ExportClient::connect(loop_, *address, export_name, options_.deadline, options_.get_queue_depth, bitmap_name);
     if (client.ok() || endpoint.nbd_address || !endpoint.admin.get_remote_host()) return client;
     return make_error(client.status().code(), "{}; a remote set may need {}, the socket of an agent that reaches it",
                       get_message(client.status()), &endpoint == &source_ ? "--address" : "--to-address");

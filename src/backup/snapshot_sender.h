@@ -13,6 +13,8 @@
 
 namespace ecvol {
 
+inline constexpr size_t kSendQueueDepth = 128;
+
 struct SendEndpoint {
   AdminClient admin;
   std::optional<HostPort> nbd_address;  // Of the controller or an agent. By default, the controller's listener.
@@ -35,6 +37,8 @@ struct SendOptions {
   // If set, it receives what a send that lacks space needs in addition.
   std::optional<uint64_t>* missing_bytes = nullptr;
   TimePoint deadline = kNoDeadline;
+  // The requests in flight. It is called for each 256 MiB with a change.
+  std::function<size_t()> get_queue_depth = [] { return kSendQueueDepth; };
   // May refuse the name of a target volume that does not exist yet.
   std::function<Status(const std::string&)> check_new_name = [](const std::string&) { return Status(); };
   // May refuse the target, given its volume/show, before the send changes it. It is called again under the claim.

@@ -1,5 +1,8 @@
 #include "cli/backup_command.h"
 
+#include <map>
+#include <mutex>
+
 #include "backup/backup_rotation.h"
 #include "base/units.h"
 #include "cli/fleet_client.h"
@@ -131,12 +134,16 @@ Status run_send_command(CommandContext& context, TransferOptions& options, const
 }
 
 Status run_backup_command(CommandContext& context, TransferOptions& options) {
-  Json documents = Json::array();
+  std::mutex mutex;
+  std::multimap<std::string, Json> documents_by_volume;
   const auto print_note = [](const std::string& name, const std::string& text) {
     fmt::print(stderr, "ecvol: {}\n", escape_control_characters(name + ": " + text));
   };
   const auto handle_result = [&](const std::string& name, const Result<SendReport>& report) {
-    documents.emplace_back(report.ok() ? Json(*report) : encode_error(report.status()))["name"] = name;
+    const std::lock_guard lock(mutex);
+    Json document = report.ok() ? Json(*report) : encode_error(report.status());
+    document["name"] = name;
+    documents_by_volume.emplace(name.substr(0, name.find('/')), std::move(document));
     if (!report.ok()) {
       print_note(name, get_message(report.status()));
       context.exit_code = kExitError;
@@ -147,6 +154,8 @@ Status run_backup_command(CommandContext& context, TransferOptions& options) {
   ECVOL_RETURN_IF_ERROR(run_transfer(context, options, [&](SetConnection& source, SetConnection& target) {
     return run_backup(source, target, options.backup, {handle_result, print_note});
   }));
+  Json documents = Json::array();
+  for (auto& [volume_name, document] : documents_by_volume) documents.push_back(std::move(document));
   context.print_result(documents, "");
   return {};
 }
