@@ -104,6 +104,7 @@ const std::vector<Scenario>& list_scenarios() {
        .has_distributions = true,
        .is_in_target_table = false,
        .set_usage = SetUsage::kOwn},
+      make_variant_scenario("backup", measure_backup),
       make_variant_scenario("eight_cpus", measure_small_machine),
       make_variant_scenario("sata", measure_sata_disks),
       make_variant_scenario("slow_link", measure_slow_link),

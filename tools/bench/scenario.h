@@ -99,6 +99,9 @@ Result<Measurement> measure_slow_link(const ScenarioContext& context);
 Result<Measurement> measure_local_disk_hang(const ScenarioContext& context);
 Result<Measurement> measure_tls(const ScenarioContext& context);
 
+// backup_scenario.cc
+Result<Measurement> measure_backup(const ScenarioContext& context);
+
 // Fails if a block was wrong or a request failed.
 Status check_load_totals(const LoadTotals& totals);
 // For scenarios that report failed requests as a missed target.
