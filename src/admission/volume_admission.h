@@ -38,8 +38,8 @@ class AdmissionPool {
   static constexpr Limits kReadLimits{4 * kMiB, 32 * kMiB, 100ms};
   // Writes wait in the queues that reads build on the disks and the threads (journal/read-bursts.md).
   static constexpr Limits kReadLimitsWithWrites{kMiB, 32 * kMiB, 1ms};
-  // A backup keeps any thread busy, so its share decides the tenants' latency.
-  static constexpr Limits kBackgroundReadLimitsWithWrites{256 * kKiB, 32 * kMiB, 300us};
+  // A backup keeps any thread busy, so its share decides the tenants' latency (journal/backup-throughput.md).
+  static constexpr Limits kBackgroundReadLimitsWithWrites{128 * kKiB, 128 * kKiB, Duration::max()};
   static constexpr Limits kWriteLimits{128 * kMiB, 128 * kMiB, Duration::max()};
 
   explicit AdmissionPool(const Limits& limits) : capacity_(limits.min_capacity) {}

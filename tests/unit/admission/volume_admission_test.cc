@@ -208,7 +208,7 @@ TEST_F(VolumeAdmissionTest, BackgroundReadsYieldOnlyToRecentWrites) {
   pools->read_scheduler->record_write();
   submit_requests(volume, 50'000, {RequestKind::kRead, kBlockSize, /*is_background=*/true});
   executor.advance_time(ReadScheduler::kRecentWriteDuration / 2);
-  EXPECT_EQ(volume.running_count, 16U);
+  EXPECT_EQ(volume.running_count, 8U);
   executor.advance_time(ReadScheduler::kRecentWriteDuration);
   EXPECT_EQ(volume.running_count, 2048U);
 }
