@@ -455,7 +455,9 @@ PacerInputs ActiveSet::read_pacer_inputs() const {
   // A blocked merge gains nothing from a slower rebuild.
   inputs.is_checksum_log_nearly_full =
       array_.checksum_queue.is_log_nearly_full && array_.checksums.get_blocking_rows().empty();
-  inputs.is_destage_behind = budget_.is_destage_behind(context_.options);
+  // A destage that keeps up only without its delay holds the backlog at the lower thresholds of CacheBudget.
+  inputs.is_destage_behind = budget_.dirty_bytes > context_.options.max_dirty_bytes * 2 / 5 ||
+                             budget_.journal_bytes > context_.options.max_journal_bytes * 3 / 5;
   inputs.has_redundancy = sessions_.has_redundancy();
   // A local drive takes 40 us for this, during which the tenants' requests wait. Packets make it too small for a
   // socket.
