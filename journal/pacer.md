@@ -138,3 +138,50 @@ After 2 s of backlog without any window, the share now begins in force. During a
 
 **A rebuild of over 36 s averages half of these rates, and the stand-in misses the quarter even at first.** Why it stays below its share there was not traced.
 A share that is never suspended would let the queues of an open-loop load near the set's capacity grow for the whole rebuild.
+
+## A share that is never suspended
+
+The rule above left a long rebuild 1 to 2.4% of its idle rate for half of the time. The question was what the tenants gain from that. These are single rebuilds of 1 to 3 s on disks of 1 to 2 GiB,
+on a Xeon without steal, beside 4,800 outstanding writes of 4 KiB, with the suspension switched off:
+
+| Guaranteed bytes for each byte of the tenants' | Local drives: of the idle rate; writes/s | Stand-in |
+|---|---|---|
+| 0.5 | 0.20; 292,000 | 0.17; 294,000 |
+| 1 | 0.34; 274,000 | 0.27; 283,000 |
+| No limit but R4 | 0.51; 268,000 | 0.38; 281,000 |
+
+**Yielding gains the tenants 4 to 9%,** so the suspension was deleted. No window waited long for a fence (about 1 ms) or was limited by its settlement. The traces showed four other causes:
+
+- A small journal throttles the writes without a backlog, so the latency target held the rebuild at the small share. Saturation is now told by the tenants' queueing too.
+- The read spacer follows the past rate and delays a window by up to 8 ms, and the limit swung between 0.1 and 10 MiB. It is off on a saturated set. Its gain was not measured by itself.
+- A share of the bytes is too small where CPUs are scarce. With 8 CPUs, a ratio of 1.25 was met exactly and gave 0.18 to 0.21 of the idle rate.
+- With local drives all 40 windows waited on the rebuild threads, which take the batches of a destage that is behind.
+
+| Step, each including the earlier ones | Local drives | Stand-in | Stand-in on 8 CPUs: small writes; mixed; 1 MiB writes |
+|---|---|---|---|
+| A ratio of 1 on a saturated set, without the spacer | 0.27 | 0.30 | |
+| 1.25 | 0.29 | 0.33 | 0.21; 0.18; 0.20 |
+| Windows may always queue for three latency goals, and destage threads take them | 0.30; 0.32 at queue depth 512; 0.35 with reads | 0.36; 0.29 at depth 512 | 0.39; 0.32; **0.24** |
+
+With a ratio of 1, saturating reads and 1 MiB requests already left 0.45 to 1.0. On a modelled link of 500 MB/s the rebuild kept 0.49 to 0.91, and the longest 1 MiB write took 4.2 s with 384 outstanding.
+In the simulator it keeps 0.42 to 0.79 of a link, a disk's bytes or its operations, and the tenants keep about half of their rate.
+
+| Not chosen | Reason |
+|---|---|
+| Each window goes to the thread with the fewest, on a saturated set | 0.32 against 0.31 on local drives, at 308,000 writes/s against 352,000. With foreground threads too, the stand-in fell to 0.27. |
+| A credit, which a fast rebuild earns and a backlog spends | Not built. A load that saturates the set in the middle of a rebuild would stop it until the credit is spent. |
+| The rebuild grows until the tenants have lost a third of their rate | Not built. It needs no model of the resource, but would keep an open-loop load near the set's capacity in an overload. |
+
+Alternating runs of 34a54b42 and this code, with local drives of 2 GiB, on an EPYC whose host withheld 0.6 to 0.9 CPUs, except in the last run:
+
+| | Before | After |
+|---|---|---|
+| `saturated`: of the idle rate | 0.33, 0.31, 0.31, in the half of the time with a share | 0.36, 0.38, 0.43 |
+| Its writes/s, thousands | 248, 254, 275 | 239, 244, 266 |
+| The uniform load: GB/s at write p99 in ms | 0.29 at 3.8; 0.51 at 2.5; 0.48 at 2.3 | 0.48 at 3.0; 0.53 at 2.4; 1.31 at 1.2 |
+| The same on the stand-in, on the quiet Xeon | 1.27 at 2.5; 1.82 at 3.1 | 1.62 at 2.8; 1.69 at 2.6 |
+
+No rebuild here lasted for more than 7 s, so only `PacerShareTest` shows the share over 100 s.
+
+**The latency target is what stands in the main job's way on a busy host.** With under one withheld CPU the rebuild ran at about a third of its quiet rate, before and after. A probable cause, not traced: the rule for the slowest 2% of the requests
+blames the rebuild for a tail that the baseline has too. Subtracting the baseline's own share of such requests has not been tried.
