@@ -42,7 +42,7 @@ The wait in a full set remains, and took 2.9 to 4.6 s for those 38 volumes of on
 
 ## Backups
 
-Reserving an overwrite for each volume of a backup set would halve its capacity. A volume that only sends write therefore reserves what one send needs, and the ordinary amount once a client takes it into use, [or as soon as that is free](bugs/received-snapshots-fail-a-guests-writes.md).
+Reserving an overwrite for each volume of a backup set would halve its capacity. A volume that only sends write therefore reserves what one send needs, and the ordinary amount once a client takes it into use.
 It was proposed that an explicit reserve then lets its backups expire, to ease a recovery in a full set. That was rejected: the manual of 5.0.0 advised such a reserve as a protection.
 
 A bookmark may expire. Protecting it would make every later temporary snapshot reserve an overwrite, because logs are dropped oldest first, and its loss costs only a full comparison.

@@ -9,8 +9,9 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 |---|---|
 | [The resumed source of a migration writes beside its destination](resumed-source-of-a-migration.md) | `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` |
 | [Behind a TCP proxy, a dead client's write can take effect late](late-write-behind-another-proxy.md) | `test_write_that_a_relay_holds_never_overwrites_a_newer_one[True]`, `test_read_of_another_client_fixes_the_outcome_of_a_held_write` |
-| [A guest's writes fail on a volume with received snapshots](received-snapshots-fail-a-guests-writes.md) | `SnapshotKnownBugTest.ReceivedSnapshotsFailNoWriteInAFullSet` |
 | [A write can fail within a snapshot's reservation](unreadable-keys-spend-a-reservation.md) | `SnapshotKnownBugTest.UnreadableKeysFailNoLaterWrite` |
+| [A volume refuses writes after two restores](unsent-snapshot-blocks-a-restored-volume.md) | `test_volume_is_writable_after_two_restores` |
+| [A guest's writes fail on a volume with received snapshots](received-snapshots-fail-a-guests-writes.md) | `SnapshotKnownBugTest.VolumeWithReceivedSnapshotsBecomesWritableInAFullSet` |
 | [The first writes after a takeover wait for a scan of the snapshots' newest logs](full-set-delays-writes-after-a-takeover.md) | `SnapshotKnownBugTest.FirstWriteInAFullSetDoesNotWaitForTheLogScan` |
 | [One snapshot's reader can fail the reads of another](snapshot-readers-share-one-memory-limit.md) | `SnapshotKnownBugTest.IndexOfOneReaderFailsNoReadOfAnotherVolume` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |

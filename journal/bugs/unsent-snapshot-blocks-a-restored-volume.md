@@ -7,9 +7,9 @@ did the same.
 
 **Cause.** The first write gives up the restored snapshot only if it is the volume's only one.
 
-**Fix.** A job's snapshot, which reserves nothing, no longer counts. Several restored snapshots cannot be told from backups that an operator has sent on, which must not end without consent.
-They stay, and the volume [takes writes without their reservation](received-snapshots-fail-a-guests-writes.md).
+**Fix.** A job's snapshot, which reserves nothing, no longer counts. Several restored snapshots still refuse the write, with an event: they cannot be told from backups
+that an operator has sent on, and those must not end without consent.
 
 **Cost.** None.
 
-**Tests.** `test_unsent_snapshot_leaves_a_restored_volume_writable` and `test_volume_is_writable_after_two_restores` in `tests/e2e/test_backup_jobs.py`.
+**Tests.** `test_unsent_snapshot_leaves_a_restored_volume_writable` in `tests/e2e/test_backup_jobs.py`.

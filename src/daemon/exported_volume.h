@@ -110,8 +110,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   static Task<> store_name_holder(std::shared_ptr<ExportedVolume> self, std::shared_ptr<AccessGrant> grant,
                                   std::shared_ptr<Volume> handle, std::shared_ptr<HolderUpdate> update);
   bool has_send_state() const;
-  // With `needs_reservation`, fails with kResourceExhausted unless the set has the space that the snapshots may need.
-  Task<Status> erase_send_state(bool needs_reservation);
+  Task<Status> erase_send_state();
   // Runs on the control executor.
   Task<Status> reload_info();
   // These require the mutex.
@@ -125,6 +124,7 @@ class ExportedVolume : public std::enable_shared_from_this<ExportedVolume> {
   const std::string identity_;
   const std::shared_ptr<VolumeStatistics> statistics_ = std::make_shared<VolumeStatistics>();
   const std::shared_ptr<VolumeAccess> access_ = std::make_shared<VolumeAccess>(services_, identity_);
+  std::atomic<bool> has_logged_send_refusal_ = false;
   mutable std::mutex mutex_;
   VolumeInfo info_;
   std::shared_ptr<const AccessPolicy> policy_;

@@ -48,16 +48,13 @@ bool ExportedVolume::has_send_state() const {
   return has_send_attributes(info_.attributes);
 }
 
-Task<Status> ExportedVolume::erase_send_state(bool needs_reservation) {
+Task<Status> ExportedVolume::erase_send_state() {
   Controller& controller = services_.controller;
-  const Status status = co_await controller.update_volume_attributes(identity_, [=](VolumeInfo& info) {
+  ECVOL_CO_RETURN_IF_ERROR(co_await controller.update_volume_attributes(identity_, [](VolumeInfo& info) {
     ECVOL_RETURN_IF_ERROR(check_volume_whole(info));
     erase_send_attributes(info.attributes);
-    info.has_unprotected_snapshots = !needs_reservation;
     return Status();
-  });
-  if (!status.ok())
-    co_return absl::IsFailedPrecondition(status) ? absl::PermissionDeniedError(status.message()) : status;
+  }));
   ECVOL_CO_RETURN_IF_ERROR(co_await controller.release_send_space(identity_));
   co_return co_await run_on(services_.control_executor, reload_info());
 }
@@ -70,7 +67,8 @@ Task<Status> ExportedVolume::reload_info() {
 
 Task<Status> ExportedVolume::admit_first_write() {
   if (!has_send_state()) co_return Status();
-  Status status = co_await erase_send_state(/*needs_reservation=*/true);
+  Status status = co_await erase_send_state();
+  if (absl::IsFailedPrecondition(status)) co_return absl::PermissionDeniedError(status.message());
   if (!absl::IsResourceExhausted(status)) co_return status;
   const Result<VolumeInfo> info = co_await services_.controller.get_volume_info(identity_);
   ECVOL_CO_RETURN_IF_ERROR(info.status());
@@ -83,9 +81,15 @@ Task<Status> ExportedVolume::admit_first_write() {
          fmt::format("the restored snapshot {}/{} has become a bookmark, because the set has no space for it beside "
                      "the volume's writes; the backup is unchanged",
                      info->name, *name)});
+    co_return co_await erase_send_state();
   }
-  // Any other snapshots stay, and their logs grow into the free space until the set has their reservation.
-  co_return co_await erase_send_state(/*needs_reservation=*/false);
+  if (!has_logged_send_refusal_.exchange(true)) {
+    services_.record_event({EventSeverity::kWarning, "write_refused",
+                            fmt::format("volume {}: refused the first write after a send, because the set has no space "
+                                        "to keep its snapshots beside the writes; delete them, or free space",
+                                        info->name)});
+  }
+  co_return status;
 }
 
 }  // namespace ecvol

@@ -258,13 +258,10 @@ def test_write_to_a_full_vault_expires_no_backup(cluster, vault):
     _, content = create_filled_volume(cluster, "db", SIZE)
     name = back_up_volume(cluster, vault)["name"]
     leave_free_space(vault, 2 * MIB)
-    guest_content = bytearray(content)
-    write_random(f"{vault.uri}/db", 0, BLOCK_SIZE, guest_content)
-    assert run_json(vault, "volume", "show", "db")["has_unprotected_snapshots"]
-    with pytest.raises(nbd.Error):
+    with pytest.raises(nbd.Error, match="No space"):
         write_random(f"{vault.uri}/db", 0, SIZE, bytearray(SIZE))
-    check_export(f"{vault.uri}/db", guest_content)
-    check_export(f"{vault.uri}/{name}", content)
+    for export_name in ("db", name):
+        check_export(f"{vault.uri}/{export_name}", content)
 
 
 def test_restored_older_and_smaller_backup_gets_backups_again(cluster, vault, start_cluster):

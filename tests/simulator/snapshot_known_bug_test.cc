@@ -75,23 +75,22 @@ TEST(SnapshotKnownBugTest, FirstWriteInAFullSetDoesNotWaitForTheLogScan) {
   });
 }
 
-// The daemon makes this update before a guest's first write.
-TEST(SnapshotKnownBugTest, ReceivedSnapshotsFailNoWriteInAFullSet) {
-  SnapshotSet set;
-  set.require_ok(set.call(set.get_controller().update_volume_attributes(set.volume.name, [](VolumeInfo& info) {
-    info.attributes[kReceivedAttribute] = kReceivedCopyValue;
-    return Status();
-  })));
-  for (const char* name : {"first", "second"}) set.create_snapshot(set.volume, name);
-  create_filler_volume(set);
-  set.require_ok(set.call(set.get_controller().update_volume_attributes(set.volume.name, [](VolumeInfo& info) {
-    erase_send_attributes(info.attributes);
-    info.has_unprotected_snapshots = true;
-    return Status();
-  })));
-  set.get_cluster().suspend_reply_bound_until(kNoDeadline);
-  const Status status = set.write_blocks(set.volume, 0, 2 * SnapshotSet::kExtentBlockCount);
-  expect_known_bug("the overwrite has failed", [&] { EXPECT_EQ(status, Status()) << "the overwrite has failed"; });
+// The daemon erases kReceivedAttribute before a guest's first write, and fails that write if the update fails.
+TEST(SnapshotKnownBugTest, VolumeWithReceivedSnapshotsBecomesWritableInAFullSet) {
+  expect_known_bug("no space.*the volume stays unwritable", [] {
+    SnapshotSet set;
+    set.require_ok(set.call(set.get_controller().update_volume_attributes(set.volume.name, [](VolumeInfo& info) {
+      info.attributes[kReceivedAttribute] = kReceivedCopyValue;
+      return Status();
+    })));
+    for (const char* name : {"first", "second"}) set.create_snapshot(set.volume, name);
+    create_filler_volume(set);
+    const Status status = set.call(set.get_controller().update_volume_attributes(set.volume.name, [](VolumeInfo& info) {
+      erase_send_attributes(info.attributes);
+      return Status();
+    }));
+    EXPECT_TRUE(status.ok()) << status << ", so the volume stays unwritable";
+  });
 }
 
 TEST(SnapshotKnownBugTest, IndexOfOneReaderFailsNoReadOfAnotherVolume) {

@@ -209,32 +209,6 @@ TEST_F(SnapshotReservationTest, BackupIsProtectedDespiteAReserveOnceAGuestUsesIt
   expect_no_expiry();
 }
 
-TEST_F(SnapshotReservationTest, ReceivedVolumeWithoutItsReservationUsesFreeSpaceAndKeepsItsSnapshots) {
-  set_.require_ok(set_received(true));
-  set_.create_snapshot(volume_, "manual");
-  receive_backup("first");
-  VolumeModel& filler = leave_free_extents(2);
-  set_.require_ok(set_.call(set_.get_controller().update_volume_attributes(volume_.name, [](VolumeInfo& info) {
-    erase_send_attributes(info.attributes);
-    info.has_unprotected_snapshots = true;
-    return Status();
-  })));
-  EXPECT_EQ(set_.get_status().unprotected_volume_count, 1);
-  set_.require_ok(set_.write_blocks(volume_, 0, 32));
-  set_.restart_controller();
-  set_.get_cluster().suspend_reply_bound_until(kNoDeadline);
-  EXPECT_FALSE(set_.write_blocks(volume_, 32, 64).ok());
-  EXPECT_EQ(set_.get_status().expired_snapshot_count, 0);
-  set_.require_ok(set_.delete_volume(filler));
-  set_.wait_until([](const SetStatus& status) { return status.unprotected_volume_count == 0; });
-  set_.run_for(1s);
-  set_.restart_controller();
-  set_.run_for(1s);
-  leave_free_extents(0);
-  set_.fill_volume(volume_);
-  expect_no_expiry();
-}
-
 // A write that precedes the load of the keys would save its blocks again.
 TEST_F(SnapshotReservationTest, TakeoversInAFullSetWasteNoReservedSpace) {
   set_.create_snapshot(volume_, "s");

@@ -451,7 +451,6 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update) {
   VolumeInfo info = describe_entry(**entry);
   info.attributes = volume.attributes;
   info.attachments = volume.attachments;
-  info.has_unprotected_snapshots = false;
   ECVOL_CO_RETURN_IF_ERROR(update.editor(info));
   ECVOL_CHECK(info.attributes.contains(kTemplateAttribute) == volume.is_template(), volume.id);
   std::vector<FormerNameHolder> holders = store_.get_former_name_holders();
@@ -464,11 +463,8 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update) {
   const bool has_changed_holders = holders != store_.get_former_name_holders();
   if (info.attributes == volume.attributes && info.attachments == volume.attachments && !has_changed_holders)
     co_return Status{};
-  if (volume.attributes.contains(kReceivedAttribute) && !info.attributes.contains(kReceivedAttribute)) {
+  if (volume.attributes.contains(kReceivedAttribute) && !info.attributes.contains(kReceivedAttribute))
     volume.send_reserve_extent_count = 0;
-    if (info.has_unprotected_snapshots)
-      volume.data_extent_count = (*entry)->logs.granted_data_extent_count = std::nullopt;
-  }
   volume.attributes = std::move(info.attributes);
   volume.attachments = std::move(info.attachments);
   if (totals_.is_damaged && (has_changed_holders || !store_.stays_in_intact_row(volume))) {

@@ -16,7 +16,7 @@ bool is_unmarked_send_target(const VolumeEntry& volume, const UndoLogUsage& usag
   const auto last = std::ranges::find(entries, SnapshotState::kAvailable, &SnapshotEntry::state);
   if (last == entries.end() || std::ranges::any_of(volume.attachments, &Attachment::is_active_writer)) return false;
   return volume.attributes.contains(kSendProgressAttribute) ||
-         (last->origin != 0 && last->creator == kUnknownCreator && usage.count_extents(usage.open_log_id) <= 1);
+         (last->origin != 0 && usage.count_extents(usage.open_log_id) <= 1);
 }
 
 uint64_t count_merged_extents(const VolumeEntry& volume, const UndoLogUsage& usage) {
@@ -173,11 +173,9 @@ std::optional<uint64_t> get_expiry_rank(const Layout& layout, const VolumeEntry&
   const SnapshotEntry* const first = volume.snapshots.find_first_log();
   if (first == nullptr || volume.is_rolling_back()) return std::nullopt;
   if (is_protected(volume, *first)) {
-    // Without the space for both, a live write precedes only a snapshot of 5.0.0 in a volume that has received none.
-    const bool has_copy = std::ranges::any_of(
-        volume.snapshots.entries, [](const SnapshotEntry& entry) { return entry.has_content() && entry.origin != 0; });
-    const bool may_expire = is_requester && first->creator == kUnknownCreator && !has_copy &&
-                            !get_data_extent_count(volume, usage) && lacks_growth_reservation(volume, usage);
+    // Without the space for both, a live write precedes a snapshot, and a backup precedes the write.
+    const bool may_expire = is_requester && first->origin == 0 && !get_data_extent_count(volume, usage) &&
+                            lacks_growth_reservation(volume, usage);
     return may_expire ? std::optional<uint64_t>(0) : std::nullopt;
   }
   const uint64_t extent_count = count_charged_extents(volume, usage) + (is_requester ? 1 : 0);

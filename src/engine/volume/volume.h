@@ -47,8 +47,7 @@ struct VolumeInfo {
 };
 
 // Changes the `attributes` or the `attachments` of its argument or removes holders from its two lists, or returns the
-// reason to leave them. One that erases kReceivedAttribute may set `has_unprotected_snapshots`, so that the change
-// needs no reservation for them.
+// reason to leave them.
 using AttributeEditor = std::function<Status(VolumeInfo&)>;
 
 struct AllocationRun {

@@ -31,7 +31,6 @@ struct State {
 
 void append_lists(const State& state, std::vector<State>& states) {
   const std::vector<SnapshotEntry> kinds = {{.state = SnapshotState::kAvailable, .creator = kOperatorCreator},
-                                            {.state = SnapshotState::kAvailable, .creator = kUnknownCreator},
                                             {.state = SnapshotState::kAvailable, .creator = kJobCreator},
                                             {.state = SnapshotState::kAvailable, .origin = 1, .creator = kJobCreator},
                                             {.state = SnapshotState::kPending, .creator = kOperatorCreator},
@@ -86,7 +85,6 @@ TEST(SnapshotSpaceRuleTest, NothingExpiresWithoutConsent) {
         ASSERT_GT(state.usage.count_extents() + is_requester, *reserve);
       } else if (first.has_content() && first.creator != kJobCreator) {
         ASSERT_TRUE(is_requester && lacks_growth_reservation(volume, state.usage) && !volume.data_extent_count);
-        ASSERT_EQ(first.creator, kUnknownCreator);
       }
     }
   });
@@ -147,11 +145,8 @@ TEST(SnapshotSpaceRuleTest, AllocationTakesFreeSpaceOnlyIfItsSourceSaysSo) {
 TEST(SnapshotSpaceRuleTest, WriteOfATenantHasItsSpaceOrAVictim) {
   visit_states([](State state) {
     const VolumeEntry& volume = state.volume;
-    // Only a volume that a send has written lacks the count beside such a snapshot.
-    const bool is_kept = std::ranges::any_of(volume.snapshots.entries, [](const SnapshotEntry& entry) {
-      return entry.origin != 0 || entry.creator == kOperatorCreator;
-    });
-    if (!volume.attributes.contains("other") || state.has_pending_entry() || (is_kept && !volume.data_extent_count))
+    const bool has_copy = std::ranges::any_of(volume.snapshots.entries, &SnapshotEntry::origin);
+    if (!volume.attributes.contains("other") || state.has_pending_entry() || (has_copy && !volume.data_extent_count))
       return;
     const uint64_t copy_count =
         volume.data_extent_count.value_or(kVolumeExtentCount) * kLayout.get_extent_block_count();
