@@ -10,6 +10,7 @@
 
 The first fix made it read-only after the switch. QEMU ends its attachment at the switch, so a client that attached in the next second still wrote to the old volume.
 The mirror writes both copies, so the recipe now pauses the guest, makes the volume read-only, checks that the guest is still its only client, switches and resumes. A failed switch makes it writable again.
+An independent test by a model killed the controller during that pause: the guest was resumed on a read-only volume. It now stays paused, and the recipe says why (`test_guest_stays_paused_while_a_failed_switch_leaves_its_volume_read_only`).
 
 A second block node in QEMU would keep the attachment without a pause. It was rejected, by reasoning only, because the gap returns if the guest ends after the switch.
 

@@ -342,6 +342,17 @@ def test_guest_keeps_its_state_and_its_writes_through_a_failed_and_a_repeated_sw
     verify_disks(host, 2, "1M")
 
 
+def test_guest_stays_paused_while_a_failed_switch_leaves_its_volume_read_only(clusters, host):
+    kill_controller = f"command ecvol cluster kill {clusters[0].directory} controller0"
+    result = host.try_commands(f'ecvol() {{ command ecvol "$@" || return; [[ $* != *" --read-only" ]] || '
+                               f"{kill_controller}; }}; move_disk vm1-root vda")
+    assert result.returncode != 0 and host.get_guest_state() == "paused"
+    clusters[0].run_verb("restart", "controller0")
+    clusters[0].wait_for_state("healthy")
+    host.run_commands("virsh blockjob vm1 vda --abort && ecvol volume set vm1-root --no-read-only && virsh resume vm1")
+    assert send_request(host, "vda", "write -f -P 2 1M 1M")
+
+
 def test_migration_admits_the_disks_of_two_sets(hosts):
     hosts[0].run_commands("move_disk data vdb")
     write_disks(hosts[0], 1)
