@@ -15,6 +15,9 @@ with two siblings: a former target that a client has trimmed completely, and a v
 The same test then found two more paths: an original that had once been a backup's volume, and a forced restore into one. A job now refuses the volume that its source's stored owner names,
 `send --force` ends the mark of a backup's volume, and a vault's job refuses a restored volume (`test_job_leaves_an_original_that_was_once_a_backups_volume`, `test_job_of_the_vault_leaves_a_forced_restore`).
 
+An independent test by a model found that a zeroed former target was still filled once its backups were deleted, because a check without a reference accepts zeros. `plan_send()` now refuses such a volume, unless a send has left it partial.
+`SendPlanTest` had asserted that no backup is refused there. It now asserts that for a backup's volume and for an unfinished send.
+
 **Cost.** A prepared target needs one `snapshot send`. So does an empty one that a job of 5.0.0 had created just before it was killed, unless it is deleted.
 
 **Tests.** `BackupPlanTest.JobOfTheTargetsSetLeavesTheOriginalAndARestoredVolume` and `VolumeThatNoSendHasMadeIsRefused`, the `test_job_*` of `tests/e2e/test_backup_targets.py`, and

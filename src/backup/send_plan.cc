@@ -175,6 +175,9 @@ Result<SendPlan> plan_send(const SendVolume& source, const SendVolume& target, c
     plan.progress.step = SendStep::kCount;
   } else if (is_related || (target.stage == SendStage::kUnknown && is_same_source)) {
     plan.reference = choose_reference(target, history);
+    // A check without a reference accepts zeros, which only an unfinished send explains.
+    if (!plan.reference && !target.is_partial && target.stage != SendStage::kUnknown)
+      return make_other_data_error(target, request, "has been in use, and has no backup");
     const ListedSnapshot* const interrupted = source.find_snapshot(&ListedSnapshot::id, target.progress.origin);
     if (target.stage == SendStage::kUnknown && interrupted != nullptr && interrupted->is_ready())
       plan.accepted_snapshot = *interrupted;

@@ -47,11 +47,14 @@ def test_job_leaves_a_volume_that_is_created_between_its_plan_and_its_send(clust
     check_export(f"{vault.uri}/db", bytes(MIB))
 
 
-def test_job_leaves_a_former_target_that_a_client_has_trimmed(cluster, vault):
+@pytest.mark.parametrize("keeps_backup", [True, False])
+def test_job_leaves_a_former_target_that_a_client_has_trimmed(cluster, vault, keeps_backup):
     create_filled_volume(cluster, "db", 16 * MIB)
-    run_backup(cluster, vault, "db")
+    [report] = run_backup(cluster, vault, "db")
     with open_export(f"{vault.uri}/db") as handle:
         handle.trim(16 * MIB, 0)
+    if not keeps_backup:
+        vault.run_admin("snapshot", "delete", report["name"])
     assert run_json(vault, "volume", "show", "db")["allocated_bytes"] == 0
     run_backup(cluster, vault, "db", expected_status=1)
     check_export(f"{vault.uri}/db", bytes(16 * MIB))

@@ -75,7 +75,8 @@ void check_plan(const SendVolume& source, const SendVolume& target, const SendRe
   if (!plan.ok()) {
     // Only a send without consent is refused, and never one that continues its own copy.
     ASSERT_TRUE(absl::IsFailedPrecondition(plan.status()));
-    ASSERT_FALSE(request.force || request.is_backup || target.is_empty);
+    ASSERT_FALSE(request.force);
+    ASSERT_FALSE(request.is_backup ? target.is_backup || target.stage > SendStage::kChecking : target.is_empty);
     ASSERT_FALSE(target.stage > SendStage::kChecking && target.progress.source == "source");
     ASSERT_NE(get_state("old"), ListedState::kReady);
     return;
@@ -176,6 +177,7 @@ TEST(SendPlanTest, RefusesAnUnsuitableTargetAlsoWithForce) {
   EXPECT_NE(get_refusal(target).find("has another snapshot"), std::string::npos);
   target = make_volume("target", {});
   target.size = 2 * kMiB;
+  target.is_backup = true;
   EXPECT_NE(get_refusal(target).find("is larger"), std::string::npos);
   EXPECT_TRUE(plan_send(source, target, make_request("first", /*is_backup=*/true)).ok());
   EXPECT_TRUE(absl::IsNotFound(plan_send(source, target, make_request(kPendingSnapshotName)).status()));
