@@ -31,6 +31,8 @@ constexpr Duration kRecordTimeout = 3s;
 constexpr size_t kMaxRecordedFailureCount = 64;
 // Another job with the same label may choose the same second.
 constexpr int kMaxNameAttemptCount = 5;
+// Bounds the repetitions of a send that is refused for another cause while its volumes' snapshots keep changing.
+constexpr int kMaxOutdatedSendCount = 20;
 
 std::string get_text(const Json& document, const char* key) {
   return document.at(key).is_null() ? "" : document.at(key);
@@ -68,11 +70,25 @@ Result<PlannedVolume> load_planned_volume(const AdminClient& admin, const std::s
   return decode_volume(admin.send_request("volume/show", {{"name", name}}));
 }
 
+// Whether a snapshot of `volume` was created, named, deleted or made a bookmark since that was loaded.
+bool have_snapshots_changed(const AdminClient& admin, const std::string& name, const PlannedVolume& volume) {
+  const auto list_entries = [](const PlannedVolume& listed_volume) {
+    std::vector<std::pair<std::string, PlannedSnapshot::State>> entries;
+    for (const PlannedSnapshot& snapshot : listed_volume.snapshots) {
+      if (snapshot.name != kPendingSnapshotName) entries.emplace_back(snapshot.id, snapshot.state);
+    }
+    return entries;
+  };
+  const Result<PlannedVolume> current_volume = load_planned_volume(admin, name);
+  return current_volume.ok() && list_entries(*current_volume) != list_entries(volume);
+}
+
 struct VolumeRun {
   PlannedVolume volume;  // As it was when the run began.
   BackupProgress progress{};
   Status snapshot_status{};  // Why it has no new snapshot.
   bool has_repeated_send = false;
+  int outdated_send_count = 0;
   bool is_finished = false;
   bool is_alone = true;      // No other volume's steps run beside its own.
   bool is_deferred = false;  // Its send has lacked space or memory, which the other sends may have held.
@@ -309,14 +325,14 @@ class BackupRotation {
       if (absl::IsNotFound(step.status()) && run.progress.sent_id.empty()) ECVOL_RETURN_IF_ERROR(run.snapshot_status);
       ECVOL_RETURN_IF_ERROR(step.status());
       if (step->action == Action::kCreateSnapshot || step->action == Action::kFinish) return {};
-      ECVOL_RETURN_IF_ERROR(run_step(run, *step, target.value_or(PlannedVolume())));
+      ECVOL_RETURN_IF_ERROR(run_step(run, *step, *source, target.value_or(PlannedVolume())));
     }
   }
 
-  Status run_step(VolumeRun& run, const BackupStep& step, const PlannedVolume& target) {
+  Status run_step(VolumeRun& run, const BackupStep& step, const PlannedVolume& source, const PlannedVolume& target) {
     switch (step.action) {
       case Action::kSend:
-        return send_backup(run, step, target);
+        return send_backup(run, step, source, target);
       case Action::kStoreOwner:
         return store_owner(target, step.owner);
       case Action::kDeleteBackup:
@@ -357,7 +373,7 @@ class BackupRotation {
     }
   }
 
-  Status send_backup(VolumeRun& run, const BackupStep& step, const PlannedVolume& target) {
+  Status send_backup(VolumeRun& run, const BackupStep& step, const PlannedVolume& source, const PlannedVolume& target) {
     BackupProgress& progress = run.progress;
     if (progress.is_target_full) ECVOL_RETURN_IF_ERROR(wait_for_freeing(get_target_admin()));
     if (!target.identity.empty()) ECVOL_RETURN_IF_ERROR(wait_for_other_sender(get_target_admin(), target.identity));
@@ -397,6 +413,14 @@ class BackupRotation {
     // Another job may have claimed or created the target at the same moment.
     const bool is_refused = !is_interruption(report.status()) && !absl::IsResourceExhausted(report.status()) &&
                             !absl::IsDataLoss(report.status());
+    // It may also have made a backup, or deleted the base, since this send was planned.
+    if (is_refused && run.outdated_send_count < kMaxOutdatedSendCount &&
+        (have_snapshots_changed(get_source_admin(), source.identity, source) ||
+         have_snapshots_changed(get_target_admin(), send.target_volume, target))) {
+      ++run.outdated_send_count;
+      run.has_repeated_send = false;
+      return {};
+    }
     if (is_refused && !std::exchange(run.has_repeated_send, true)) return {};
     // A new snapshot stays for the next run, unless it has bad blocks, which no repair of the volume would remove.
     const bool is_new = !progress.new_name.empty();

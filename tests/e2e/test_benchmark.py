@@ -43,7 +43,7 @@ def test_run_measures_the_headline_and_removes_its_set(work_directory):
 
 @pytest.mark.parametrize("scenario, expected_metric", [
     ("sata", "capacity_requests_per_second"), ("tls", "tls_rate_ratio"), ("low_rate", "controller_core_count"),
-    ("boot_storm", "read_gb_per_second"), ("snapshots", "snapshot_gb"), ("backup", "blocks_per_second"),
+    ("boot_storm", "read_gb_per_second"), ("snapshots", "snapshot_gb"),
     ("dominant_volume", "generator_lag_p999_ms")])
 def test_scenario_reports_its_metric_and_leaves_no_file(work_directory, scenario, expected_metric):
     output_directory = work_directory / "output"

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from backup_support import list_backups, run_backup, start_backup
+from backup_support import list_backups, run_backup, run_observed_backup, start_backup
 from daemon_support import run_json
 from harness import MIB, wait_until
 from snapshot_model import BLOCK_SIZE, check_export, create_filled_volume, list_states, open_export, write_random
@@ -115,3 +115,18 @@ def test_target_with_space_for_one_send_at_a_time_gets_all(cluster, vault):
     # The first send still holds its space when the others ask for theirs.
     set_bandwidth(cluster, volumes, "8MiB")
     check_backups(vault, run_backup(cluster, vault, "--all", "--keep", 1), get_contents(volumes))
+
+
+def test_job_repeats_its_send_as_long_as_another_label_makes_backups(cluster, vault):
+    _, content = create_filled_volume(cluster, "db", MIB)
+    reports: list[dict[str, str]] = []
+
+    def run_other_job(operation):
+        if operation == "snapshot/begin-send" and len(reports) < 3:
+            reports.extend(run_backup(cluster, vault, "db", "--label", "hourly"))
+        return False
+
+    status, own_reports = run_observed_backup(cluster, vault, run_other_job, "db")
+    assert (status, len(reports)) == (0, 3)
+    for report in reports + own_reports:
+        check_export(f"{vault.uri}/{report['name']}", content)
