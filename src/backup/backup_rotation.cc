@@ -23,7 +23,7 @@ constexpr Duration kFreeingTimeout = 60s;
 constexpr Duration kPollInterval = 50ms;
 // A sender has no connection for a moment between its steps.
 constexpr Duration kSenderIdleTimeout = 1s;
-// Another sender loses its claim if it neither stores progress nor sends a request for this long, or twice that.
+// Another sender loses its claim if it neither stores progress nor writes for this long, or twice that.
 constexpr Duration kSenderProgressTimeout = 60s;
 // Applies after the command's own timeout too.
 constexpr Duration kRecordTimeout = 3s;
@@ -121,13 +121,12 @@ Status wait_for_freeing(const AdminClient& admin) {
 }
 
 // A send stores its progress only after 256 MiB, which may take minutes when many sends share a slow disk or link.
-Result<uint64_t> load_request_count(const AdminClient& admin, const std::string& identity) {
+// Only the sender writes a claimed volume, whereas anybody may read its backups.
+Result<uint64_t> load_write_count(const AdminClient& admin, const std::string& identity) {
   const Result<Json> volumes = admin.send_request("volume/statistics");
   ECVOL_RETURN_IF_ERROR(volumes.status());
   for (const Json& volume : *volumes) {
-    if (volume.at("identity") == identity)
-      return volume.at("read").at("request_count").get<uint64_t>() +
-             volume.at("write").at("request_count").get<uint64_t>();
+    if (volume.at("identity") == identity) return volume.at("write").at("request_count").get<uint64_t>();
   }
   return 0;
 }
@@ -136,7 +135,7 @@ Result<uint64_t> load_request_count(const AdminClient& admin, const std::string&
 Status wait_for_other_sender(const AdminClient& admin, const std::string& identity) {
   TimePoint connection_time = Clock::now();
   TimePoint progress_time = connection_time;
-  std::optional<uint64_t> request_count;
+  std::optional<uint64_t> write_count;
   for (Json progress;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<Json> volume = admin.send_request("volume/show", {{"name", identity}});
     if (!volume.ok() || volume->at("send_stage") == "none") return volume.status();
@@ -146,9 +145,9 @@ Status wait_for_other_sender(const AdminClient& admin, const std::string& identi
       connection_time = now;
     if (std::exchange(progress, volume->at("send_progress")) != volume->at("send_progress")) progress_time = now;
     if (now >= connection_time + kSenderIdleTimeout) return {};
-    if (request_count && now < progress_time + kSenderProgressTimeout) continue;
-    const Result<uint64_t> count = load_request_count(admin, identity);
-    if (!count.ok() || std::exchange(request_count, *count) == *count) return count.status();
+    if (write_count && now < progress_time + kSenderProgressTimeout) continue;
+    const Result<uint64_t> count = load_write_count(admin, identity);
+    if (!count.ok() || std::exchange(write_count, *count) == *count) return count.status();
     progress_time = now;
   }
 }
