@@ -1,7 +1,5 @@
 # The resumed source of a migration writes beside its running destination
 
-**Open.**
-
 **Found by** the model of the [attachment protocol](../attachments.md), as the one assumption without which it has a violation.
 
 **How it shows.** A guest migrates, and runs on the destination without writing. Its source is resumed too, and writes. The destination then reads blocks that its memory does not expect.
@@ -10,7 +8,7 @@ If it writes, it revokes the source, and continues on a disk that another copy o
 **Cause.** Both attachments are active until the destination's first write, because the controller cannot see the switch-over. No hook of libvirt runs at that moment, QEMU reads the disk
 before it, and an idle guest sends nothing after it. Revoking the source earlier would stop the guest of every cancelled migration.
 
-**Failed attempt.** The plan was to refuse one of the two guests once both have been seen to run. To find that sign, QEMU 7.2's `nbd_send_request` was traced through a migration with
+**First attempt, which failed.** The plan was to refuse one of the two guests once both have been seen to run. To find that sign, QEMU 7.2's `nbd_send_request` was traced through a migration with
 `late-block-activate`, after which both sides got `cont`. Both then reported `running`.
 
 | Phase | Raw disk | qcow2 image |
@@ -41,11 +39,38 @@ destination got `cont`, as when libvirt's last request is late. The raw disk saw
 | A small qcow2 node on an export of the agent, whose header QEMU reads inside `cont`. The destination's hook could add it to the domain, and the agent would then take all volumes. | The reads came at each `cont`, but the destination's came after the source's write, so it would take a changed disk. Only a node of the source can help. No hook changes the definition of a guest that starts, so each domain would need a `qemu:commandline` element, and running guests a restart. |
 | The source's thread `live_migration` in `/proc`. A write after that thread has ended would revoke the destination. | It was visible for 38 to 52 ms, had ended when `cont` returned, and has no name without `debug-threads=on`. An idle guest sends nothing meanwhile, so only polling finds it. A missed thread leaves the bug, and a write that is attributed to an earlier, cancelled migration loses the guest. |
 
-Neither was built. **What a check of this file must confirm** is therefore narrow: no rule that sees only the requests of a raw disk and libvirt's hooks can be right. The two runs above have the same requests, the same hooks
+Neither was built. So no rule that sees only the requests of a raw disk and libvirt's hooks can be right. The two runs above have the same requests, the same hooks
 up to the destination's write, and opposite required results. That assumes that a guest may write at any time, that the confirmation of a successful migration may be late, and that no hook of the source runs before it resumes.
 
-**Left to try.** libvirt asks its lock manager before it resumes a guest on either host. A lock driver that takes the volumes there would be exact. It was not tried: it is a new component with a private interface of libvirt, and each host would have to select it.
+**Second attempt.** These ways were checked against the source of libvirt 9.0 and QEMU 7.2. Only the last two were built.
 
-**Avoidance.** `virsh migrate --suspend`, and `virsh resume` on the destination only after success, as in `docs/vm-hosts.md`. Then only one of the two ever runs.
+| Way | Result |
+|---|---|
+| The source's worker asks `query-migrate` through libvirt before a write | At the switch-over QEMU drains its requests with the big lock held, so the monitor would wait for the write that waits for the monitor. It also taints the guest, and the agent would need root. |
+| A second monitor, whose events the worker reads before each write | It would be exact, but only the source's helps. QEMU cannot add one at run time, and no hook changes a guest that starts. |
+| `virDomainGetState` on the read-only socket | "Paused for migration" covers the last legitimate writes, and also the time between `cont` and libvirt's handling of the RESUME event. |
+| The job's phase in libvirt's status file, read before a write | libvirt stores `confirm3_cancelled` before it resumes, so it would be exact. But only root can read it, so the data path would depend on a privileged service. |
+| The stock `lockd` driver | It skips network disks, so each guest would need a lease on a shared file system. |
+| The destination takes the volumes when libvirt resumes it | The source may have written by then. If `cont` fails afterwards, the guest is lost. |
+| The hook refuses a migration without `--suspend` | It needs no setting. Alone, it would exclude post-copy and every tool that lacks the flag. |
+| The source revokes the destination when libvirt resumes it | It is exact, but each host must select the lock driver. |
 
-**Test.** `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` is an expected failure.
+**Fix.** The last two together.
+
+1. When a migration begins, libvirt asks its lock driver for a state. The driver `ecvol` runs `ecvol-agent reclaim --check`. If that succeeds, it creates a marker and returns a state.
+2. The destination's `started` hook finds the state and the migration's flags in libvirt's status file. With neither the state nor `--suspend` it fails, before any memory is copied. So a host without the setting is safe too.
+3. While the marker exists, the driver runs `ecvol-agent reclaim` before each `cont`. That lists the guest's later attachments on all its volumes, and then revokes them by their ids. If the source is revoked on any volume, it fails, and the source stays paused.
+
+The revocation and the destination's first write are both changes of the stored list, so exactly one succeeds. That needed the first write to revoke the source on a shared volume too.
+The command reads the workers' records and talks to the controllers itself, so it works after a worker's kill. A successful migration never waits for it.
+
+**Costs and limits.**
+
+- A migration without `--suspend` now needs `lock_manager = "ecvol"` on both hosts, which excludes `lockd` and `sanlock`, and a worker of release 6.0.0.
+- The resume after a failed migration waits through an outage, with libvirt's lock on the guest. After `request_timeout` the guest stays paused until `virsh resume`, as after a write that has waited so long.
+- If the destination writes to one volume between the listing and its revocation, and has lost another, both copies stop. The source has not run then, so the disks are consistent.
+- A guest that was paused when its migration began has no marker, and libvirt resumes neither copy. A disk with a manual attachment has no record, so a guest that has one beside disks of the agent still needs `--suspend`.
+- The driver's interface and the status file are private to libvirt. The driver refuses another major version.
+
+**Tests.** `test_resumed_source_revokes_a_destination_that_has_not_written` drops libvirt's last reply in a proxy. Without the driver and the hook's check, both guests then run, and the destination reads the source's write.
+The three tests after it cover a destination that has written, a dead one, and a host without the driver. `tests/e2e/test_lock_driver.py` needs no libvirt, and `AttachmentTraceTest` has the race with the first write.

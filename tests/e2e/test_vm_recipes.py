@@ -6,6 +6,9 @@ The guest has no operating system: QEMU's monitor sends the requests of its disk
 import itertools
 import json
 import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 
@@ -17,6 +20,8 @@ pytestmark = pytest.mark.skipif("ECVOL_GUEST_IMAGE" not in os.environ, reason="r
 
 VOLUMES = {"vda": "vm1-root", "vdb": "data", "vdc": "private"}
 MIGRATE = SECTIONS["Migrate a running guest"]
+MIGRATE_PAUSED = MIGRATE.replace("--live", "--live --suspend")
+FINISH_PROCEDURE = 306  # REMOTE_PROC_DOMAIN_MIGRATE_FINISH3_PARAMS
 # Runs FAULT before step number FAILED_STEP. That step is skipped and fails if FAULT fails.
 STEP_FUNCTIONS = """
 start_step() {
@@ -37,10 +42,15 @@ def clusters(start_cluster):
 
 
 @pytest.fixture
-def hosts(clusters, work_directory):
+def has_lock_driver():
+    return True
+
+
+@pytest.fixture
+def hosts(clusters, work_directory, has_lock_driver):
     """The guest runs on the first, with a raw, a qcow2 and a LUKS disk."""
     run_program("qemu-img", "create", "-f", "qcow2", work_directory / "debian.qcow2", "16M")
-    with run_vm_hosts(work_directory, clusters) as started_hosts:
+    with run_vm_hosts(work_directory, clusters, has_lock_driver=has_lock_driver) as started_hosts:
         host = started_hosts[0]
         host.run_commands(SECTIONS["Provision from an image"].replace("2GiB", "64MiB"))
         host.run_section("Put a qcow2 image on a volume")
@@ -138,7 +148,7 @@ def test_paused_guest_grows_unless_it_has_not_run_since_its_migration(hosts):
     hosts[0].run_commands("virsh suspend vm1")
     for target, name in VOLUMES.items():
         hosts[0].run_commands(f"ecvol volume resize {name} --size 160MiB && ecvol-agent grow vm1 {target}")
-    hosts[0].run_commands(MIGRATE.replace("virsh resume vm1", "true"))
+    hosts[0].run_commands(MIGRATE_PAUSED)
     for target, name in VOLUMES.items():
         result = hosts[1].try_commands(f"ecvol volume resize {name} --size 192MiB && ecvol-agent grow vm1 {target}")
         assert result.returncode == 1 and "virsh resume vm1" in result.stdout
@@ -194,6 +204,100 @@ def test_failed_migration_leaves_the_volumes_with_the_source(clusters, hosts):
     wait_for_holder(clusters[0], "host1")
 
 
+@contextmanager
+def interrupt_migration(hosts, command, is_request_late=False):
+    """The body runs when the destination has sent its last reply, which is then lost.
+
+    With `is_request_late`, the destination gets the last request only after the source has handled its loss.
+    """
+    def receive_message(connection):
+        length = connection.recv(4, socket.MSG_WAITALL)
+        assert length, "the connection was closed before the migration's last message"
+        return length + connection.recv(int.from_bytes(length) - 4, socket.MSG_WAITALL)
+
+    def is_finish_message(message):
+        return int.from_bytes(message[12:16]) == FINISH_PROCEDURE
+
+    def forward_messages(sender, receiver):
+        while not is_finish_message(message := receive_message(sender)):
+            receiver.sendall(message)
+        return message
+
+    path = hosts[0].directory.parent / "proxy.sock"
+    with (ThreadPoolExecutor() as pool, socket.create_server(str(path), family=socket.AF_UNIX) as listener,
+          socket.socket(socket.AF_UNIX) as destination):
+        path.chmod(0o666)
+        migration = pool.submit(hosts[0].try_commands, f"OTHER_HOST=qemu+unix:///session?socket={path}; {command}")
+        migration.add_done_callback(lambda future: print(future.result().stdout))
+        listener.settimeout(60)
+        destination.connect(str(hosts[1].home / "libvirt/libvirt-sock"))
+        with listener.accept()[0] as client:
+            reply = pool.submit(forward_messages, destination, client)
+            request = forward_messages(client, destination)
+            if is_request_late:
+                client.shutdown(socket.SHUT_RDWR)
+                migration.result()
+            destination.sendall(request)
+            reply.result()
+            yield
+        assert migration.result().returncode != 0
+
+
+@pytest.mark.parametrize("command, is_request_late", [(MIGRATE, False), (MIGRATE, True), (MIGRATE_PAUSED, False),
+                                                      (MIGRATE.replace("--live", "--live --p2p"), False)],
+                         ids=["lost_reply", "late_request", "suspend", "p2p"])
+def test_resumed_source_revokes_a_destination_that_has_not_written(clusters, hosts, command, is_request_late):
+    hosts[0].run_commands("move_disk private vdc")
+    write_disks(hosts[0], 1)
+    with interrupt_migration(hosts, command, is_request_late):
+        assert is_request_late or send_request(hosts[1], "vda", "read -P 1 0 1M")
+    assert hosts[0].get_guest_state() == "running"
+    write_disks(hosts[0], 2)
+    if is_request_late or command == MIGRATE_PAUSED:
+        # QEMU cannot activate the qcow2 image.
+        assert hosts[1].try_commands("virsh resume vm1").returncode != 0
+        assert "running" not in hosts[1].run_commands("virsh list")
+    else:
+        for target in ("vda", "vdc"):
+            assert not send_request(hosts[1], target, "read 0 1M") and not send_request(hosts[1], target, "write 0 1M")
+    verify_disks(hosts[0], 2)
+
+
+def test_source_stays_paused_if_its_destination_has_written(hosts):
+    write_disks(hosts[0], 1)
+    with interrupt_migration(hosts, MIGRATE):
+        assert send_request(hosts[1], "vdc", "write -f -P 1 0 1M")
+    assert hosts[0].get_guest_state() == "paused"
+    assert "volume private was taken from" in hosts[0].try_commands("virsh resume vm1").stdout
+    verify_disks(hosts[1], 1)
+    write_disks(hosts[1], 2)
+
+
+def test_source_is_resumed_after_the_death_of_its_destination_and_a_controller_restart(clusters, hosts):
+    write_disks(hosts[0], 1)
+    with ThreadPoolExecutor() as pool, interrupt_migration(hosts, MIGRATE):
+        hosts[1].agents[0].kill_processes()
+        hosts[1].run_commands("virsh destroy vm1")
+        clusters[0].run_verb("kill", "controller")
+        restart = pool.submit(lambda: (
+            wait_until(lambda: "ecvol-agent reclaim" in run_program("ps", "-eo", "args").stdout, "the reclaim"),
+            clusters[0].run_verb("restart", "controller")))
+    restart.result()
+    assert hosts[0].get_guest_state() == "running"
+    verify_disks(hosts[0], 1)
+    write_disks(hosts[0], 2)
+
+
+@pytest.mark.parametrize("has_lock_driver", [False])
+def test_migration_without_the_lock_driver_needs_suspend(clusters, hosts):
+    assert "--suspend" in hosts[0].try_commands(MIGRATE).stdout
+    assert hosts[0].get_guest_state() == "running"
+    write_disks(hosts[0], 1)
+    hosts[0].run_commands(f"{MIGRATE_PAUSED}virsh resume vm1")
+    verify_disks(hosts[1], 1)
+    hosts[1].run_commands(f"virsh destroy vm1 && virsh undefine vm1 && virsh create vm1.xml && {MIGRATE}")
+
+
 def test_idle_guest_migrates_back_and_forth_across_a_restart(clusters, hosts):
     write_disks(hosts[0], 1)
     for host in hosts:
@@ -219,7 +323,7 @@ def test_guest_with_a_manual_attachment_migrates_to_the_agent(clusters, hosts, w
             + "".join(f"<arg value='{word}'/>" for word in words) + "</commandline></domain>"))
     hosts[0].run_commands("virsh destroy vm1 && virsh define direct.xml && virsh start vm1")
     assert send_request(hosts[0], "vda", "write -P 1 0 1M")
-    hosts[0].run_commands(MIGRATE.replace("--live", "--live --xml agent.xml"))
+    hosts[0].run_commands(MIGRATE_PAUSED.replace("--live", "--live --xml agent.xml") + "virsh resume vm1")
     assert send_request(hosts[1], "vda", "write -P 2 1M 1M")
     cluster.run_admin("volume", "detach", "old", "--attachment", "vm1")
     assert send_request(hosts[1], "vda", "read -P 1 0 1M") and send_request(hosts[1], "vda", "read -P 2 1M 1M")
@@ -340,6 +444,28 @@ def test_guest_keeps_its_state_and_its_writes_through_a_failed_and_a_repeated_sw
     assert host.get_guest_state() == state and run_json(clusters[0], "volume", "list") == []
     verify_disks(host, 1)
     verify_disks(host, 2, "1M")
+
+
+def test_guest_runs_after_two_simultaneous_moves(host):
+    write_disks(host, 1)
+    # The second move reaches its switch while the first has paused the guest. Unless it waits for a lock, the first
+    # resumes the guest just before the second suspends it.
+    host.run_commands("""
+        wait_for_file() { until [[ -e $1 ]]; do sleep 0.05; done; }
+        flock() { [[ $move != second ]] || touch second_ready; command flock "$@"; }
+        virsh() {
+          [[ $move$1 != secondsuspend ]] || { touch second_ready; wait_for_file first_resume; }
+          command virsh "$@" && touch "${move}_$1" || return
+          case $move$1 in
+            firstblockcopy) wait_for_file second_blockcopy ;;
+            secondblockcopy) wait_for_file first_suspend ;;
+            firstsuspend) wait_for_file second_ready ;;
+          esac
+        }
+        move=first move_disk vm1-root vda & move=second move_disk data vdb && wait $!""")
+    assert host.get_guest_state() == "running"
+    host.run_commands("virsh destroy vm1 --graceful && virsh start vm1")
+    verify_disks(host, 1)
 
 
 def test_guest_stays_paused_while_a_failed_switch_leaves_its_volume_read_only(clusters, host):
