@@ -23,7 +23,6 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A guest with a qcow2 image gets I/O errors until it is started again](outage-at-a-migration-closes-a-qcow2-image.md) | `test_qcow2_image_is_usable_after_a_failed_migration[True]` |
 | [A controller that has lost two links can stop its set](partial-partition-stops-a-set.md) | `PartialPartitionTest.StandbyTakesOverDespiteAnUncommittedAbsence`, `PartialPartitionTest.SetSurvivesTheDeathOfAServerThatHasLostTwoLinks` |
 | [`fleet server maintenance` can approve too much](maintenance-misjudges-the-standbys.md) | `FleetPolicyTest.ControllerOnAServerInMaintenanceDoesNotCountAsRemaining`, `PartialPartitionTest.HandOverSelectsTheStandbyThatReachesEveryMember` |
-| [A second key in a fleet's `disk_psk_file` keeps its controllers from starting](key-rotation-stops-a-fleets-controllers.md) | `test_controller_starts_while_the_disk_servers_have_two_keys` |
 | [A pod's blank drive can miss the member that needs it](blank-drives-miss-their-members.md) | `test_drive_borrowed_for_a_dead_drive_is_not_given_to_a_rebooting_server`, `SetPlanTest.EverySetCanUseTheReserveWithOneParity` |
 | [Hundreds of agents that start together can depose the controller](agents-that-start-together-depose-the-controller.md) | None |
 | [Trims of hundreds of guests at once can take over 30 s each](simultaneous-trims-exceed-a-guests-timeout.md) | None |

@@ -6,6 +6,7 @@
 
 **Cause.** `fleet configure` gives the disk servers and the controllers the same file. The former need both keys during a rotation, and the latter accept only one.
 
-**Open.** No fix has been tried. A controller could use the file's first key, which would change the rotation's steps.
+**Fix.** The controllers and the offline commands use the file's first key. The rotation appends the new key, moves it to the first line, and removes the old one, so a server can reboot at any step.
+The agent still refuses to choose, because its keys are different identities.
 
-**Expected failures.** `test_controller_starts_while_the_disk_servers_have_two_keys`.
+**Tests.** `test_controller_starts_while_the_disk_servers_have_two_keys`, `test_controller_uses_the_first_key_of_its_file`.

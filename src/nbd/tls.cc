@@ -32,6 +32,7 @@ struct TlsCredentials {
   bool is_client = false;
   bool requires_peer_certificate = false;
   absl::flat_hash_map<std::string, std::string> keys;  // By user name.
+  std::string first_user_name;
 };
 
 namespace {
@@ -76,6 +77,7 @@ Status read_keys(const std::string& path, TlsCredentials& credentials) {
     if (!credentials.keys.emplace(line.substr(0, separator), absl::HexStringToBytes(key)).second) {
       return make_error(ErrorCode::kInvalidArgument, "PSK file '{}', line {}: duplicate user", path, line_number);
     }
+    if (credentials.keys.size() == 1) credentials.first_user_name = line.substr(0, separator);
   }
   if (credentials.keys.empty()) return make_error(ErrorCode::kInvalidArgument, "PSK file '{}' has no keys", path);
   return {};
@@ -83,11 +85,11 @@ Status read_keys(const std::string& path, TlsCredentials& credentials) {
 
 Status load_client_key(const NbdClientTlsOptions& options, TlsCredentials& credentials) {
   ECVOL_RETURN_IF_ERROR(read_keys(options.psk_file, credentials));
-  if (options.user_name.empty() && credentials.keys.size() > 1) {
+  if (options.user_name.empty() && credentials.keys.size() > 1 && !options.uses_first_key) {
     return make_error(ErrorCode::kInvalidArgument, "PSK file '{}' has {} users, and none is selected", options.psk_file,
                       credentials.keys.size());
   }
-  const auto entry = options.user_name.empty() ? credentials.keys.begin() : credentials.keys.find(options.user_name);
+  const auto entry = credentials.keys.find(options.user_name.empty() ? credentials.first_user_name : options.user_name);
   if (entry == credentials.keys.end())
     return make_error(ErrorCode::kInvalidArgument, "PSK file '{}' has no user '{}'", options.psk_file,
                       options.user_name);

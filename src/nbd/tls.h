@@ -32,6 +32,7 @@ struct NbdClientTlsOptions {
   std::string ca_file;           // The authority of the server's certificate, which must name the server's address.
   std::string certificate_file;  // The client's own certificate chain and key, if the server requires them.
   std::string key_file;
+  bool uses_first_key = false;  // An empty user_name selects the first of several keys.
 };
 
 namespace nbd {

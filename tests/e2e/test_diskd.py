@@ -101,6 +101,17 @@ def test_set_survives_killed_servers_and_rebuilds_on_another_one(devices):
     verify_pattern(f"{devices.uri}/volume", 2)
 
 
+def test_controller_uses_the_first_key_of_its_file(devices):
+    devices.start_server(0)
+    key_path = devices.directory / "several.psk"
+    known_key = devices.key_path.read_text().strip()
+    other_keys = [f"{user}:{secrets.token_hex(32)}" for user in ("a", "z")]
+    for keys, message in (([known_key, *other_keys], "no valid superblock"),
+                          ([*other_keys, known_key], "does not have the key")):
+        key_path.write_text("\n".join(["# A comment", *keys]))
+        assert message in run_ecvol("examine", "--disk-psk-file", key_path, devices.uris[0], expected_status=1).stderr
+
+
 def test_client_without_the_key_is_refused(devices):
     devices.start_server(0)
     assert "--disk-psk-file" in run_ecvol("examine", devices.uris[0], expected_status=1).stderr

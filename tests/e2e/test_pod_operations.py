@@ -15,7 +15,6 @@ def test_creation_in_a_set_without_redundancy_warns(start_cluster):
     assert "set0 has no redundancy" in pod.run_fleet("volume", "create", "db", "--size", "8MiB").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both programs get the same key file")
 def test_controller_starts_while_the_disk_servers_have_two_keys(work_directory):
     path, key_path = work_directory / "fleet.toml", work_directory / "disks.psk"
     key_path.write_text(f"pod:{secrets.token_hex(32)}\n")
@@ -31,10 +30,7 @@ def test_controller_starts_while_the_disk_servers_have_two_keys(work_directory):
     run_program(*command)
 
     key_path.write_text(key_path.read_text() + f"pod2:{secrets.token_hex(32)}\n")
-    result = run_program(*command, expected_status=None)
-    if "must have exactly one key" in result.stderr:
-        pytest.fail(result.stderr)
-    assert result.returncode == 0
+    run_program(*command)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a spare goes to the first member that needs one")

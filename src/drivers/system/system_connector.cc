@@ -4,10 +4,9 @@ namespace ecvol {
 
 Status SystemDiskConnector::load_key(const std::string& psk_file) {
   Result<std::shared_ptr<const nbd::TlsCredentials>> credentials =
-      nbd::load_client_tls_credentials({.psk_file = psk_file});
+      nbd::load_client_tls_credentials({.psk_file = psk_file, .uses_first_key = true});
   if (!credentials.ok()) {
-    return make_error(credentials.status().code(), "disk_psk_file must have exactly one key: {}",
-                      get_message(credentials.status()));
+    return make_error(credentials.status().code(), "disk_psk_file: {}", get_message(credentials.status()));
   }
   credentials_ = *credentials;
   return {};
