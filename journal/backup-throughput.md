@@ -46,7 +46,7 @@ Single runs with 32 volumes, unless stated. The fraction of changed blocks diffe
 | An index that sorts a chunk at its first lookup | The same keys: 44 ns for each insertion instead of 1,155, without the later sort. The old load took 32 s of the lane's thread. |
 | First writes in one queue share a key block | fio at queue depth 64: 8.5 bytes written for each byte instead of 9.7, in three pairs. The CPU time did not change. |
 
-A send that lacks space or index memory beside others is repeated alone, before the job deletes any backup for it. A waiting job now counts the other sender's writes as progress, because eight sends on a slow link store theirs less often. Counting reads too was wrong: a backup's reader would have kept a hung sender's claim.
+A send that lacks space beside others is repeated alone, before the job deletes any backup for it. A waiting job now counts the other sender's writes as progress, because eight sends on a slow link store theirs less often. Counting reads too was wrong: a backup's reader would have kept a hung sender's claim.
 
 ## Rejected
 

@@ -43,7 +43,20 @@ A key's slot depends on all earlier keys, but no slot is zero, so two searches f
 
 Seven logs of 64 GiB took over a minute to load at 1 ms of latency, and the first index was dropped as idle meanwhile. No index of a volume is now idle during a load, and a scan reads up to 64 key blocks at once.
 The first read took 16.5 s, and the second 1 ms. An index of over 4 MiB stays for ten minutes while half of the limit is unused.
-An index still has to fit `engine.max_snapshot_index_bytes`, which all readers share.
+
+## Windows
+
+Reads [failed](bugs/snapshot-readers-share-one-memory-limit.md) when the indexes reached `engine.max_snapshot_index_bytes`. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Wait for the memory | A reader that never pauses would hold it for ever. |
+| Evict whole indexes | Two readers that do not fit together would load theirs again for each read, and one that does not fit alone would still fail. |
+| A fixed range for each index | The keys' distribution is unknown until the scan, and below the limit nothing should change. |
+| **An index covers all blocks at first, and shrinks around its last read** | Chosen. It never grows again, so a covered block cannot lack an earlier key. |
+
+The blocks of waiting reads stay covered, so one scan answers all of them with any limit. Shares are equal for volumes first, or a random reader's many windows would take the memory of the others.
+A log keeps four windows, so that a few readers at different offsets do not replace each other's. The time of a read above the limit was measured only in simulated disk reads.
 
 ## The copies of trims
 

@@ -85,7 +85,3 @@ A rollback of these small volumes takes one call, so only the directed tests con
 The campaign stops reading a snapshot once more than p members are faulty, because it cannot tell which blocks N10 has then given up.
 
 While 60 logs of 8 MiB on each disk are freed, another volume's slowest request takes 17 ms of the 245 ms that the simulated disks spend on zeros. That is one step of the zeroing.
-
-## Not built
-
-An index by address range. The index of a snapshot that is being read has all later keys, and reads are refused beyond its memory limit.

@@ -12,7 +12,6 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A volume refuses writes after two restores](unsent-snapshot-blocks-a-restored-volume.md) | `test_volume_is_writable_after_two_restores` |
 | [A guest's writes fail on a volume with received snapshots](received-snapshots-fail-a-guests-writes.md) | `SnapshotKnownBugTest.VolumeWithReceivedSnapshotsBecomesWritableInAFullSet` |
 | [The first writes after a takeover wait for a scan of the snapshots' newest logs](full-set-delays-writes-after-a-takeover.md) | `SnapshotKnownBugTest.FirstWriteInAFullSetDoesNotWaitForTheLogScan` |
-| [One snapshot's reader can fail the reads of another](snapshot-readers-share-one-memory-limit.md) | `SnapshotKnownBugTest.IndexOfOneReaderFailsNoReadOfAnotherVolume` |
 | [Unreadable rows of the checksum table can fail all writes](blocked-merge-keeps-a-replacement-rebuilding.md) | `BlockedMergeTest.RebuildEndsWithAFullJournal` |
 | [A restart during a failed switch of disks leaves the set without a quorum](former-disk-fails-after-its-trial-checkpoint.md) | `FormerDiskFailureTest.SetStartsAfterACrashBeforeTheSwitchIsReverted` |
 | [A former disk does not return by itself](former-disk-is-no-part-of-a-quorum.md) | `ReplacedDiskTest.AdoptionAcceptsTheFormerDiskAsOneOfKDisks` |

@@ -1,11 +1,13 @@
-# One snapshot's reader can fail the reads of another
+# One snapshot's reader failed the reads of another
 
-**Open.** Confirmed by a model, in the code and in the simulator.
+**Fixed.** Confirmed by a model, in the code and in the simulator.
 
-**Symptom.** While the indexes of one volume's snapshots fill `engine.max_snapshot_index_bytes` (4 GiB by default), a read of another volume's snapshot fails if it has keys to load.
+**Symptom.** While the indexes of one volume's snapshots filled `engine.max_snapshot_index_bytes` (4 GiB by default), a read of another volume's snapshot failed if it had keys to load. A snapshot whose own keys exceeded the limit could never be read.
 
-**Cause.** `UndoLog` compares one total for all volumes with the limit. It evicts no index for another reader, and releases one only after 10 s without use.
+**Cause.** An index had all keys of its log, and one total for all volumes was compared with the limit.
 
-**Attempts.** None for readers. [Compactions](compaction-fails-readers.md) and [rollbacks](rollback-stopped-at-the-index-limit.md) no longer use indexes.
+**Fix.** No read is refused. An index is now a [window](../snapshot-content-and-rollback.md#windows) of the volume's blocks, which shrinks to its share when the total exceeds the limit. A read outside it scans the log again.
 
-**Test.** `SnapshotKnownBugTest.IndexOfOneReaderFailsNoReadOfAnotherVolume` is an expected failure. `SnapshotTest.IndexesOverTheirLimitRefuseReadsUntilOneIsIdle` asserts today's refusal, so a fix must replace it.
+**Cost.** None below the limit. Above it, an ascending reader scans its logs once for each window, and a random one for nearly every batch of concurrent reads. The total can exceed the limit by what other volumes load in 250 ms, and by 16 KiB for each log of a running read.
+
+**Tests.** `SnapshotTest.IndexOfOneReaderFailsNoReadOfAnotherVolume` and the four of `IndexLimitTest` fail without the fix. `IndexWindowTest` and `IndexAccountTest` cover the shrinking and the shares. A third of the random runs have a limit of one byte.

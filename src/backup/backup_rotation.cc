@@ -91,7 +91,7 @@ struct VolumeRun {
   int outdated_send_count = 0;
   bool is_finished = false;
   bool is_alone = true;      // No other volume's steps run beside its own.
-  bool is_deferred = false;  // Its send has lacked space or memory, which the other sends may have held.
+  bool is_deferred = false;  // Its send has lacked space, which the other sends may have held.
 };
 
 using VolumeRuns = std::vector<VolumeRun*>;

@@ -10,9 +10,6 @@ constexpr Duration kConnectTimeout = 30s;
 // Exceeds a failover, during which an agent holds the requests.
 constexpr Duration kReplyTimeout = 60s;
 
-// A controller releases the index of a snapshot 10 s after its last use.
-constexpr Duration kIndexReleaseDelay = 11s;
-
 Status make_deadline_error() {
   return absl::DeadlineExceededError("the timeout has expired; repeat the command to continue the send");
 }
@@ -29,10 +26,6 @@ class ExportClient::Connection {
   Connection(std::unique_ptr<NbdClient> client, TimePoint deadline) : client_(std::move(client)), deadline_(deadline) {}
 
   NbdClient& get_client() const { return *client_; }
-
-  // ENOSPC for a read or a block status means that the indexes of the snapshots fill their memory. The job's next sends
-  // need the part that this one has held.
-  Task<> wait_for_index_release() const { co_await sleep_until(std::min(deadline_, get_time() + kIndexReleaseDelay)); }
 
   template <typename T>
   Task<T> await_reply(Task<T> request) {
@@ -87,7 +80,6 @@ Status ExportClient::describe_error(const Status& status, ByteRange range) const
 Task<Status> ExportClient::run_request(NbdCommand command, ByteRange range, const void* buffer) const {
   Task<Status> request = execute_request(connection_->get_client(), command, range.offset, range.length, buffer);
   const Status status = co_await connection_->await_reply(std::move(request));
-  if (command == NbdCommand::kRead && absl::IsResourceExhausted(status)) co_await connection_->wait_for_index_release();
   co_return describe_error(status, range);
 }
 
@@ -103,8 +95,6 @@ Result<BlockMask> ExportClient::read_mask(ByteRange window, const AvailabilityCh
       ECVOL_RETURN_IF_ERROR(check_availability());
       return select_all_blocks(window);
     }
-    if (absl::IsResourceExhausted(descriptors.status()))
-      start_with_future(*loop_, connection_->wait_for_index_release()).get();
     ECVOL_RETURN_IF_ERROR(describe_error(descriptors.status(), range));
     for (const nbd::BlockDescriptor& descriptor : *descriptors) {
       const uint32_t end = position + std::min<uint32_t>(descriptor.length, window.length - position);

@@ -50,6 +50,7 @@ ClusterOptions draw_options(uint64_t seed) {
                            .has_replica_extents = options.seed % 4 < 2};
   format.is_checksum_table_last = random.draw_one_in(2);
   engine.replicates_log_rows = options.seed % 2 == 0;
+  if (options.seed % 3 == 0) engine.max_snapshot_index_bytes = 1;
   engine.checksum_cache_size = random.draw_choice<uint64_t>({0, 16 * kKiB, kGiB});
   return options.stripe_area_size > 256 * kKiB && random.draw_one_in(6) ? remove_checksums(options) : options;
 }

@@ -1,4 +1,4 @@
-// Expected failures for the open bugs in the space and the memory of snapshots. See docs/known-issues.md.
+// Expected failures for the open bugs in the space of snapshots. See docs/known-issues.md.
 #include "engine/volume/received_volume.h"
 #include "simulator/snapshot_set.h"
 #include "unit/base/known_bug.h"
@@ -90,20 +90,6 @@ TEST(SnapshotKnownBugTest, VolumeWithReceivedSnapshotsBecomesWritableInAFullSet)
       return Status();
     }));
     EXPECT_TRUE(status.ok()) << status << ", so the volume stays unwritable";
-  });
-}
-
-TEST(SnapshotKnownBugTest, IndexOfOneReaderFailsNoReadOfAnotherVolume) {
-  expect_known_bug("second reader: .*max_snapshot_index_bytes", [] {
-    ClusterOptions options = SnapshotSet::make_options();
-    options.engine.max_snapshot_index_bytes = 1;
-    SnapshotSet set(options);
-    VolumeModel& other = set.create_volume("other", SnapshotSet::kExtentSize);
-    const std::vector<VolumeModel*> snapshots = set.create_snapshots("s", {&set.volume, &other});
-    for (VolumeModel* volume : {&set.volume, &other}) set.require_ok(set.write_blocks(*volume, 0));
-    set.require_ok(set.read_blocks(*snapshots[0], 0));
-    const Status status = set.read_blocks(*snapshots[1], 0);
-    EXPECT_TRUE(status.ok()) << "second reader: " << status;
   });
 }
 

@@ -160,7 +160,7 @@ TEST(SnapshotTest, EntriesLeaveHalfOfTheTableAndDeletionStillWorks) {
   set.require_ok(set.call(set.get_controller().create_snapshots(get_name(0), {"volume"}, 1)));
 }
 
-TEST(SnapshotTest, IndexesOverTheirLimitRefuseReadsUntilOneIsIdle) {
+TEST(SnapshotTest, IndexOfOneReaderFailsNoReadOfAnotherVolume) {
   ClusterOptions options = SnapshotSet::make_options();
   options.engine.max_snapshot_index_bytes = 1;
   SnapshotSet set(options);
@@ -168,8 +168,6 @@ TEST(SnapshotTest, IndexesOverTheirLimitRefuseReadsUntilOneIsIdle) {
   const std::vector<VolumeModel*> snapshots = set.create_snapshots("s", {&set.volume, &other});
   for (VolumeModel* volume : {&set.volume, &other}) set.require_ok(set.write_blocks(*volume, 0));
   set.require_ok(set.read_blocks(*snapshots[0], 0));
-  expect_error(set.read_blocks(*snapshots[1], 0), ErrorCode::kResourceExhausted, "read fewer");
-  set.run_for(21s);
   set.require_ok(set.read_blocks(*snapshots[1], 0));
 }
 

@@ -118,6 +118,97 @@ TEST(UndoLogScanTest, IndexStaysWhileThoseOfTheLaterLogsAreLoaded) {
   set.set_delay_function(nullptr);
 }
 
+// The snapshots "a" and "b" have the keys of the even and of the odd extents. Each index takes about 200 KiB.
+class IndexLimitTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kExtentCount = 192;
+  static constexpr uint64_t kExtentSize = LargeLogSet::kExtentBlockCount * kBlockSize;
+
+  void create_set(uint64_t max_index_bytes) {
+    ClusterOptions options = SnapshotSet::make_options();
+    options.engine.max_snapshot_index_bytes = max_index_bytes;
+    set_.emplace(kExtentCount, options);
+    for (const uint64_t parity : {0, 1}) {
+      set_->take_snapshot(parity == 0 ? "a" : "b");
+      for (uint64_t index = parity; index < kExtentCount; index += 2) set_->trim_extents(index, index + 1);
+    }
+    set_->wait_until([](const SetStatus& status) { return status.freeing_bytes == 0; });
+    set_->wait_until_destaged();
+    set_->restart_controller();
+    set_->run_for(1s);
+    set_->set_delay_function([this](const OperationInfo& info) {
+      if (!info.is_write() && set_->is_in_volume_area(info)) read_block_count_ += info.block_count;
+      return Duration();
+    });
+  }
+  void TearDown() override { set_->set_delay_function(nullptr); }
+  std::shared_ptr<Volume> open_snapshot(const std::string& name) {
+    return set_->call(set_->get_controller().open_snapshot("db", name)).value();
+  }
+
+  std::optional<LargeLogSet> set_;
+  uint64_t read_block_count_ = 0;
+};
+
+TEST_F(IndexLimitTest, AscendingReaderScansTheLogsOnceForEachWindow) {
+  create_set(128 * kKiB);
+  ASSERT_EQ(set_->read_first_byte("a", LargeLogSet::kExtentBlockCount), 1);
+  const uint64_t scan_block_count = read_block_count_;
+  for (uint64_t index = 0; index < kExtentCount; ++index)
+    ASSERT_EQ(set_->read_first_byte("a", index * LargeLogSet::kExtentBlockCount), 1) << index;
+  EXPECT_GT(read_block_count_, 3 * scan_block_count + kExtentCount);
+  EXPECT_LT(read_block_count_, 20 * scan_block_count + kExtentCount);
+}
+
+TEST_F(IndexLimitTest, ConcurrentReadsShareAScanWithoutAnyMemory) {
+  create_set(1);
+  ASSERT_EQ(set_->read_first_byte("a", LargeLogSet::kExtentBlockCount), 1);
+  const uint64_t scan_block_count = read_block_count_;
+  const std::shared_ptr<Volume> handle = open_snapshot("a");
+  std::vector<uint8_t> content(kExtentCount * kBlockSize);
+  std::vector<Task<Status>> reads;
+  reads.reserve(kExtentCount);
+  for (uint64_t index = 0; index < kExtentCount; ++index)
+    reads.push_back(handle->read_bytes(index * kExtentSize, {&content[index * kBlockSize], kBlockSize}));
+  set_->require_ok(set_->call(run_all_checked(std::move(reads))));
+  EXPECT_EQ(std::ranges::count(content, 1), content.size());
+  EXPECT_LT(read_block_count_, 6 * scan_block_count + kExtentCount);
+}
+
+TEST_F(IndexLimitTest, BitmapAndAllocationAreExactWithoutAnyMemory) {
+  create_set(1);
+  const std::shared_ptr<Volume> handle = open_snapshot("b");
+  for (const uint64_t first_index : {100, 0, 180, 2}) {
+    const uint64_t offset = first_index * kExtentSize;
+    const std::vector<ChangeRun> changes = set_->call(handle->get_changes("a", offset, 10 * kExtentSize)).value();
+    const std::vector<AllocationRun> runs = set_->call(handle->get_allocation(offset, 10 * kExtentSize)).value();
+    ASSERT_EQ(std::pair(changes.size(), runs.size()), (std::pair<size_t, size_t>(10, 10))) << first_index;
+    for (size_t index = 0; index < changes.size(); ++index) {
+      EXPECT_EQ(std::pair(changes[index].length, changes[index].is_changed), std::pair(kExtentSize, index % 2 == 0));
+      EXPECT_EQ(std::pair(runs[index].length, runs[index].is_allocated), std::pair(kExtentSize, index % 2 == 1));
+    }
+  }
+}
+
+TEST_F(IndexLimitTest, UnusedIndexShrinksForAnotherReader) {
+  create_set(256 * kKiB);
+  constexpr uint64_t kLastBlock = (kExtentCount - 2) * LargeLogSet::kExtentBlockCount;
+  const auto count_read_blocks = [&](const std::string& name, uint64_t block) {
+    read_block_count_ = 0;
+    EXPECT_EQ(set_->read_first_byte(name, block), 1);
+    return read_block_count_;
+  };
+  count_read_blocks("a", 0);
+  set_->run_for(1s);
+  ASSERT_EQ(count_read_blocks("a", kLastBlock), 1);
+  ASSERT_EQ(count_read_blocks("a", 0), 1);
+  count_read_blocks("b", LargeLogSet::kExtentBlockCount);
+  set_->run_for(1s);
+  EXPECT_EQ(count_read_blocks("b", (kExtentCount / 4 + 1) * LargeLogSet::kExtentBlockCount), 1);
+  EXPECT_EQ(count_read_blocks("a", kExtentCount / 4 * LargeLogSet::kExtentBlockCount), 1);
+  EXPECT_GT(count_read_blocks("a", kLastBlock), 1);
+}
+
 TEST(UndoLogScanTest, RollbackOfATrimWritesNoBlockThatIsZeroAlready) {
   constexpr uint64_t kExtentCount = 16;
   LargeLogSet set(kExtentCount);

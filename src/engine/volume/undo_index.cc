@@ -6,7 +6,6 @@
 namespace ecvol {
 namespace {
 
-constexpr uint64_t kIndexChunkBlockCount = 1024;
 constexpr int kOffsetShift = 54;
 constexpr int kKindShift = 52;
 constexpr uint64_t kIndexChunkOverheadSize = 80;
@@ -60,12 +59,17 @@ void BlockSet<kChunkBlockCount>::visit_blocks(VolumeBlockRange blocks,
 }
 
 template <uint64_t kChunkBlockCount>
+void BlockSet<kChunkBlockCount>::erase_chunks(ChunkPredicate is_erased) {
+  if (absl::erase_if(chunks_, [&](const auto& chunk) { return is_erased(chunk.first); }) != 0) chunks_.rehash(0);
+}
+
+template <uint64_t kChunkBlockCount>
 uint64_t BlockSet<kChunkBlockCount>::get_memory_size() const {
   return chunks_.size() * (sizeof(Chunk) + kBitmapChunkOverheadSize);
 }
 
 template class BlockSet<32768>;
-template class BlockSet<1024>;
+template class BlockSet<kIndexChunkBlockCount>;
 
 const std::vector<uint64_t>& UndoIndex::Chunk::sort_words() {
   for (size_t index = sorted_count; index < words.size(); ++index) {
@@ -89,6 +93,15 @@ void UndoIndex::insert_entry(uint64_t block, UndoEntry entry) {
   if (words.size() == kIndexChunkBlockCount && chunk->second.sort_words().size() == kIndexChunkBlockCount) return;
   words.push_back(get_first_word(block) | static_cast<uint64_t>(entry.kind) << kKindShift | entry.address);
   memory_size_ += (words.capacity() - old_capacity) * sizeof(uint64_t) + (is_new ? kIndexChunkOverheadSize : 0);
+}
+
+void UndoIndex::erase_chunks(ChunkPredicate is_erased) {
+  const auto release_chunk = [&](const auto& chunk) {
+    if (!is_erased(chunk.first)) return false;
+    memory_size_ -= chunk.second.words.capacity() * sizeof(uint64_t) + kIndexChunkOverheadSize;
+    return true;
+  };
+  if (absl::erase_if(chunks_, release_chunk) != 0) chunks_.rehash(0);
 }
 
 std::optional<UndoEntry> UndoIndex::find_entry(uint64_t block) const {

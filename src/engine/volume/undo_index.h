@@ -11,6 +11,10 @@
 
 namespace ecvol {
 
+inline constexpr uint64_t kIndexChunkBlockCount = 1024;
+// Gets the first block of a chunk, divided by the blocks of a chunk.
+using ChunkPredicate = absl::FunctionRef<bool(uint64_t chunk)>;
+
 // A bitmap of a volume's blocks, whose chunks are allocated at their first insertion.
 template <uint64_t kChunkBlockCount>
 class BlockSet {
@@ -22,6 +26,7 @@ class BlockSet {
   bool contains(uint64_t block) const { return find_missing_block({block, block + 1}) != block; }
   // Those of `blocks` that are in the set, in ascending order.
   void visit_blocks(VolumeBlockRange blocks, absl::FunctionRef<void(uint64_t block)> visitor) const;
+  void erase_chunks(ChunkPredicate is_erased);
   uint64_t get_memory_size() const;
 
  private:
@@ -33,7 +38,7 @@ class BlockSet {
 // The blocks that are known to have a key. A missing one only causes a duplicate key.
 using SavedBlocks = BlockSet<32768>;
 // The blocks that have a committed key. A reader loads one for each log, so a single key must take little memory.
-using ChangedBlocks = BlockSet<1024>;
+using ChangedBlocks = BlockSet<kIndexChunkBlockCount>;
 
 struct UndoEntry {
   UndoKind kind = UndoKind::kCopy;
@@ -48,6 +53,7 @@ class UndoIndex {
   std::optional<UndoEntry> find_entry(uint64_t block) const;
   // Whether one of `blocks` has an entry other than kZero.
   bool may_hold_data(VolumeBlockRange blocks) const;
+  void erase_chunks(ChunkPredicate is_erased);
   uint64_t get_memory_size() const { return memory_size_; }
 
  private:

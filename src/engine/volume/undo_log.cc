@@ -1,6 +1,7 @@
 #include "engine/volume/undo_log.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace ecvol {
 namespace {
@@ -21,6 +22,8 @@ constexpr Duration kIndexIdleTimeout = 10s;
 constexpr uint64_t kLargeIndexSize = 4 * kMiB;
 constexpr Duration kLargeIndexIdleTimeout = 600s;
 constexpr Duration kIndexMemoryPollInterval = 250ms;
+// A log keeps the windows of this many readers, and those that are pinned.
+constexpr size_t kMaxWindowCount = 4;
 
 }  // namespace
 
@@ -385,57 +388,87 @@ Task<Status> UndoLog::wait_for_extents(std::span<const OldBlock> blocks, Request
   co_return can_continue ? Status() : context_.make_wait_error("the allocation of an extent");
 }
 
-Task<Status> UndoLog::update_loaded_keys(LoadedKeys& keys, RequestDeadline deadline) {
+Task<Status> UndoLog::visit_keys(VolumeBlockRange blocks, bool needs_entries,
+                                 absl::FunctionRef<void(const IndexWindow&)> visitor, RequestDeadline deadline) {
   if (!is_loaded_) ECVOL_CO_RETURN_IF_ERROR(co_await wait_until_loaded(deadline));
   if (!is_loaded_) co_return absl::NotFoundError("the snapshot is deleted or has expired");
+  const std::shared_ptr<LoadedKeys> keys = select_loaded_keys(blocks, needs_entries);
+  const auto pin = keys->window.pin_blocks(blocks);
+  const Status status = co_await update_loaded_keys(*keys, deadline);
+  visitor(keys->window);
+  co_return status;
+}
+
+std::shared_ptr<UndoLog::LoadedKeys> UndoLog::select_loaded_keys(VolumeBlockRange blocks, bool needs_entries) {
+  auto best = loaded_keys_.end();
+  for (auto keys = loaded_keys_.begin(); keys != loaded_keys_.end(); ++keys) {
+    const IndexWindow& window = (*keys)->window;
+    if (window.has_entries() == needs_entries && window.covers_blocks(blocks) &&
+        (best == loaded_keys_.end() || (*keys)->end >= (*best)->end))
+      best = keys;
+  }
+  if (best != loaded_keys_.end()) {
+    std::rotate(best, best + 1, loaded_keys_.end());
+    return loaded_keys_.back();
+  }
+  while (loaded_keys_.size() >= kMaxWindowCount) {
+    const auto oldest = std::ranges::find_if(loaded_keys_, [](const auto& keys) { return !keys->window.is_pinned(); });
+    if (oldest == loaded_keys_.end()) break;
+    release_keys(**oldest);
+  }
+  const auto keys = std::make_shared<LoadedKeys>(LoadedKeys{.window = IndexWindow(needs_entries)});
+  loaded_keys_.push_back(keys);
+  services_.index_account->add_window();
+  context_.scope.get_tasks().spawn(release_idle_keys(shared_from_this(), keys));
+  return keys;
+}
+
+Task<Status> UndoLog::update_loaded_keys(LoadedKeys& keys, RequestDeadline deadline) {
   has_uncommitted_keys();
-  const auto insert_entry = [&keys](uint64_t block, UndoEntry entry) {
-    if (keys.has_entries) return keys.entries.insert_entry(block, entry);
-    keys.blocks.insert_block(block);
-  };
+  const auto insert_entry = [&keys](uint64_t block, UndoEntry entry) { keys.window.insert_key(block, entry); };
   for (const UndoPosition end = committed_end_;;) {
     keys.use_time = get_time();
-    if (!std::exchange(keys.has_timer, true))
-      context_.scope.get_tasks().spawn(release_idle_keys(shared_from_this(), keys));
     if (keys.end >= end) co_return Status{};
     // Another reader's scan is awaited only briefly, because it may wait for a damaged row until a later deadline.
     const auto has_progress = [&keys, start = keys.end] { return keys.scan_count == 0 || keys.end != start; };
     const TimePoint wait_end = std::min(services_.sessions.get_wake_time(deadline, get_time()),
                                         get_time() + context_.timeouts.late_request_duration);
     if (keys.scan_count != 0 && co_await changed_.wait_until(has_progress, wait_end)) continue;
-    if (services_.index_bytes >= context_.options.max_snapshot_index_bytes) {
-      co_return make_error(ErrorCode::kResourceExhausted,
-                           "the indexes of the snapshots that are being read have reached "
-                           "engine.max_snapshot_index_bytes={}; read fewer at once, or raise it",
-                           context_.options.max_snapshot_index_bytes);
-    }
     // Concurrent scans insert the same keys in the same order.
     UndoPosition cursor = keys.end;
     ++keys.scan_count;
     const Result<bool> is_finished = co_await read_keys(cursor, insert_entry, deadline);
     --keys.scan_count;
     keys.end = std::max(keys.end, cursor);
-    if (!is_finished.value_or(true)) *services_.index_load_time = get_time();
-    const uint64_t size = keys.entries.get_memory_size() + keys.blocks.get_memory_size();
-    services_.index_bytes += size - std::exchange(keys.charged_size, size);
+    if (!is_finished.value_or(true)) services_.index_account->load_time = get_time();
+    services_.index_account->charge_window(keys.window, keys.charged_size);
     changed_.notify_all();
     if (!is_finished.ok()) co_return is_finished.status();
   }
 }
 
-Task<> UndoLog::release_idle_keys([[maybe_unused]] std::shared_ptr<UndoLog> self, LoadedKeys& keys) {
-  while (true) {
-    // A read needs the indexes of several logs, so none of them is idle while another one is loaded.
-    const Duration idle_duration = get_time() - std::max(keys.use_time, *services_.index_load_time);
-    const bool is_kept = !is_dropped_ && keys.charged_size >= kLargeIndexSize &&
-                         idle_duration < kLargeIndexIdleTimeout &&
-                         services_.index_bytes <= context_.options.max_snapshot_index_bytes / 2;
-    if (idle_duration >= kIndexIdleTimeout && keys.scan_count == 0 && !is_kept) break;
-    if (!co_await context_.scope.sleep_for(std::max(kIndexIdleTimeout - idle_duration, kIndexMemoryPollInterval)))
-      co_return;
+// It also shrinks the window when other readers need its memory.
+Task<> UndoLog::release_idle_keys([[maybe_unused]] std::shared_ptr<UndoLog> self, std::weak_ptr<LoadedKeys> weak_keys) {
+  IndexAccount& account = *services_.index_account;
+  while (co_await context_.scope.sleep_for(kIndexMemoryPollInterval)) {
+    const std::shared_ptr<LoadedKeys> keys = weak_keys.lock();
+    if (!keys) co_return;
+    // A read needs a window of several logs, so the latest of none is idle while another one is loaded.
+    const auto has_same_kind = [&](const auto& other) {
+      return other->window.has_entries() == keys->window.has_entries();
+    };
+    const bool is_latest = *std::ranges::find_if(loaded_keys_ | std::views::reverse, has_same_kind) == keys;
+    const Duration idle_duration = get_time() - std::max(keys->use_time, is_latest ? account.load_time : TimePoint());
+    const bool is_kept = !is_dropped_ && keys->charged_size >= kLargeIndexSize &&
+                         idle_duration < kLargeIndexIdleTimeout && account.is_half_unused();
+    if (idle_duration >= kIndexIdleTimeout && !keys->window.is_pinned() && !is_kept) co_return release_keys(*keys);
+    account.charge_window(keys->window, keys->charged_size);
   }
-  services_.index_bytes -= keys.charged_size;
-  keys = {.has_entries = keys.has_entries};
+}
+
+void UndoLog::release_keys(const LoadedKeys& keys) {
+  services_.index_account->remove_window(keys.charged_size);
+  loaded_keys_.erase(std::ranges::find_if(loaded_keys_, [&](const auto& other) { return other.get() == &keys; }));
 }
 
 }  // namespace ecvol

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "engine/lane/lane.h"
-#include "engine/volume/undo_index.h"
+#include "engine/volume/index_window.h"
 
 namespace ecvol {
 
@@ -20,9 +20,7 @@ struct UndoLogServices {
   Context& context;
   Sessions& sessions;
   Lane& lane;
-  std::atomic<uint64_t>& index_bytes;  // Of all logs.
-  // When a long load of an index last advanced, in any log of the volume.
-  std::shared_ptr<TimePoint> index_load_time;
+  std::shared_ptr<IndexAccount> index_account;  // Of the volume.
   // Queues a request in the volume's stream, so that it commits before the volume's later writes (N1).
   std::function<void(std::shared_ptr<WriteRequest>)> enqueue_request;
   // Commits the log's next 1 to `count` extents (V1). With `may_expire`, snapshots may expire for their space.
@@ -85,13 +83,10 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   UndoPosition get_head() const { return head_; }
   bool has_uncommitted_keys();
 
-  // Makes get_index() cover all keys that are committed now, until the caller's next suspension. After an error it has
-  // a prefix of them.
-  Task<Status> update_index(RequestDeadline deadline) { return update_loaded_keys(index_, deadline); }
-  const UndoIndex& get_index() const { return index_.entries; }
-  // The same without the keys' entries, in one bit for each block.
-  Task<Status> update_changed_blocks(RequestDeadline deadline) { return update_loaded_keys(changes_, deadline); }
-  const ChangedBlocks& get_changed_blocks() const { return changes_.blocks; }
+  // Calls `visitor` with a window that has all keys of `blocks` that are committed now. After an error it gets a prefix
+  // of them, or is not called. Without `needs_entries`, the window has one bit for each block.
+  Task<Status> visit_keys(VolumeBlockRange blocks, bool needs_entries,
+                          absl::FunctionRef<void(const IndexWindow&)> visitor, RequestDeadline deadline);
   // Passes some committed keys from `cursor` on to `consumer`, in their order, and advances `cursor` over them. Returns
   // whether no committed key follows. After an error, `cursor` is at the unreadable key.
   Task<Result<bool>> read_keys(UndoPosition& cursor, KeyConsumer consumer, RequestDeadline deadline);
@@ -110,14 +105,11 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
 
   // The keys that readers have loaded, which are released when they are idle.
   struct LoadedKeys {
-    bool has_entries = false;  // Selects which of the next two fields gets the keys.
-    UndoIndex entries{};
-    ChangedBlocks blocks{};
+    IndexWindow window;
     UndoPosition end{};
     TimePoint use_time{};
-    uint64_t charged_size = 0;  // Its part of `index_bytes`.
+    uint64_t charged_size = 0;  // See IndexAccount.
     size_t scan_count = 0;      // In progress.
-    bool has_timer = false;
   };
 
   KeyBlockId get_key_block_id(UndoPosition position) const {
@@ -141,8 +133,11 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   Task<> load_keys(std::shared_ptr<UndoLog> self);
   void enqueue_keys(std::vector<BlockWrite> copies);
   Task<> allocate_extents(std::shared_ptr<UndoLog> self, size_t count, bool may_expire);
+  // Those that cover `blocks` and have advanced most, or new ones.
+  std::shared_ptr<LoadedKeys> select_loaded_keys(VolumeBlockRange blocks, bool needs_entries);
   Task<Status> update_loaded_keys(LoadedKeys& keys, RequestDeadline deadline);
-  Task<> release_idle_keys(std::shared_ptr<UndoLog> self, LoadedKeys& keys);
+  Task<> release_idle_keys(std::shared_ptr<UndoLog> self, std::weak_ptr<LoadedKeys> weak_keys);
+  void release_keys(const LoadedKeys& keys);
 
   const UndoLogServices services_;
   Context& context_;
@@ -153,10 +148,9 @@ class UndoLog : public std::enable_shared_from_this<UndoLog> {
   std::deque<QueuedRequest> queued_requests_;
   UndoPosition committed_end_;  // As of the last has_uncommitted_keys(). Earlier extents never change.
   SavedBlocks saved_blocks_;
-  BlockageRecord load_blockage_;  // Damage that holds the load up holds its waiters up too.
-  LoadedKeys index_{.has_entries = true};
-  LoadedKeys changes_;
-  size_t prefetch_extent_count_ = 0;  // The size of `extents_` at the last allocation ahead.
+  BlockageRecord load_blockage_;                          // Damage that holds the load up holds its waiters up too.
+  std::vector<std::shared_ptr<LoadedKeys>> loaded_keys_;  // The most recently selected are last.
+  size_t prefetch_extent_count_ = 0;                      // The size of `extents_` at the last allocation ahead.
   size_t pin_count_ = 0;
   bool is_loaded_ = true;
   bool may_waste_space_ = true;

@@ -69,7 +69,6 @@ struct ChangeRun {
 //   kUnavailable      the I/O timeout expired. A write waits longer while other writes keep committing.
 //   kPermissionDenied a write to a template or a snapshot
 //   kNotFound         the snapshot is deleted or has expired
-//   kResourceExhausted  the indexes of the snapshots that are being read would exceed `max_snapshot_index_bytes`
 //   kDataLoss         the range has a bad block
 //   kAborted          the controller is no longer active. The handle stays unusable, and a server closes the client's
 //                     connection without a reply, so that the client repeats the request on the active controller.

@@ -45,9 +45,7 @@ void VolumeState::add_undo_log(uint32_t log_id, std::vector<uint32_t> extents) {
   const auto allocate_log_extents = [this, log_id](size_t count, bool may_expire) {
     return services_.allocate_log_extents(log_id, count, may_expire);
   };
-  UndoLogServices services{
-      context_,        services_.sessions,  lane_, services_.snapshot_index_bytes, index_load_time_,
-      enqueue_request, allocate_log_extents};
+  UndoLogServices services{context_, services_.sessions, lane_, index_account_, enqueue_request, allocate_log_extents};
   undo_logs_.push_back(std::make_shared<UndoLog>(std::move(services), log_id, std::move(extents)));
 }
 

@@ -32,8 +32,9 @@ Task<Status> VolumeState::confirm_snapshot(SnapshotId snapshot, Status status, R
   co_return status;
 }
 
-// `visitor` gets each log's index in order, and returns whether it needs further keys.
-Task<Status> VolumeState::visit_undo_indexes(SnapshotId snapshot, absl::FunctionRef<bool(const UndoIndex&)> visitor,
+// `visitor` gets each log's index of `blocks` in order, and returns whether it needs further keys.
+Task<Status> VolumeState::visit_undo_indexes(SnapshotId snapshot, VolumeBlockRange blocks,
+                                             absl::FunctionRef<bool(const UndoIndex&)> visitor,
                                              RequestDeadline deadline) {
   // A compaction may remove one of the logs meanwhile (N17).
   const auto read_entry = enter_read_epoch();
@@ -43,8 +44,10 @@ Task<Status> VolumeState::visit_undo_indexes(SnapshotId snapshot, absl::Function
     // The next log's keys count only if this log will get no further one.
     if (log != logs.back() && log->has_uncommitted_keys())
       ECVOL_CO_RETURN_IF_ERROR(co_await wait_for_save(last_save_, deadline));
-    const Status status = co_await log->update_index(deadline);
-    if (!visitor(log->get_index())) break;
+    bool needs_keys = true;
+    const auto visit_window = [&](const IndexWindow& window) { needs_keys = visitor(window.get_index()); };
+    const Status status = co_await log->visit_keys(blocks, /*needs_entries=*/true, visit_window, deadline);
+    if (!needs_keys) break;
     ECVOL_CO_RETURN_IF_ERROR(status);
   }
   co_return Status{};
@@ -59,7 +62,7 @@ Task<Status> VolumeState::find_undo_entries(SnapshotId snapshot, uint64_t first_
     }
     return !std::ranges::all_of(entries, &std::optional<UndoEntry>::has_value);
   };
-  co_return co_await visit_undo_indexes(snapshot, add_entries, deadline);
+  co_return co_await visit_undo_indexes(snapshot, {first_block, first_block + entries.size()}, add_entries, deadline);
 }
 
 Task<Status> VolumeState::read_snapshot(SnapshotId snapshot, uint64_t offset, MutableBytes buffer,
@@ -167,7 +170,11 @@ Task<Result<std::vector<AllocationRun>>> VolumeState::get_snapshot_allocation(Sn
     std::erase_if(holes, [&](uint64_t hole) { return index.may_hold_data(extent_map_.get_blocks(hole)); });
     return !holes.empty();
   };
-  if (!holes.empty()) status = co_await visit_undo_indexes(snapshot, erase_holes, deadline);
+  if (!holes.empty()) {
+    const VolumeBlockRange blocks{extent_map_.get_blocks(*holes.begin()).begin,
+                                  extent_map_.get_blocks(*holes.rbegin()).end};
+    status = co_await visit_undo_indexes(snapshot, blocks, erase_holes, deadline);
+  }
   ECVOL_CO_RETURN_IF_ERROR(co_await confirm_snapshot(snapshot, status, deadline));
   co_return list_allocation_runs(offset, length, [&](uint64_t block) {
     return !holes.contains(block / context_.layout.get_extent_block_count());
@@ -195,10 +202,12 @@ Task<Result<std::vector<ChangeRun>>> VolumeState::get_snapshot_changes(SnapshotI
   const auto read_entry = enter_read_epoch();
   const std::vector logs(std::ranges::find(undo_logs_, earlier_log_id, &UndoLog::get_id),
                          std::ranges::find(undo_logs_, snapshot.log_id, &UndoLog::get_id));
+  const auto add_changes = [&](const IndexWindow& window) {
+    window.get_changed_blocks().visit_blocks(blocks, [&](uint64_t block) { changes[block - blocks.begin] = 1; });
+  };
   for (auto log = logs.begin(); log != logs.end() && status.ok(); ++log) {
     if ((*log)->has_uncommitted_keys()) status = co_await wait_for_save(last_save_, deadline);
-    if (status.ok()) status = co_await (*log)->update_changed_blocks(deadline);
-    (*log)->get_changed_blocks().visit_blocks(blocks, [&](uint64_t block) { changes[block - blocks.begin] = 1; });
+    if (status.ok()) status = co_await (*log)->visit_keys(blocks, /*needs_entries=*/false, add_changes, deadline);
   }
   const bool has_all_keys = !absl::IsDataLoss(status);
   ECVOL_CO_RETURN_IF_ERROR(co_await confirm_snapshot(snapshot, has_all_keys ? status : Status(), deadline));

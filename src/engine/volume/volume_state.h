@@ -62,7 +62,7 @@ struct VolumeServices {
   // As UndoLogServices::allocate_extents.
   std::function<Task<Result<std::vector<uint32_t>>>(uint32_t log_id, size_t count, bool may_expire)>
       allocate_log_extents;
-  std::atomic<uint64_t> snapshot_index_bytes = 0;
+  IndexTotals index_totals{};
   std::atomic<size_t> blocked_trim_count = 0;  // Stored trims that wait for damage beyond p.
   // If a part of the extent map is unreadable, an unmapped extent may hold data.
   std::atomic<bool> is_map_complete = true;
@@ -353,8 +353,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // volume_snapshot_read.cc.
   Status check_snapshot(SnapshotId snapshot, uint64_t offset, uint64_t length) const;
   Task<Status> confirm_snapshot(SnapshotId snapshot, Status status, RequestDeadline deadline);
-  Task<Status> visit_undo_indexes(SnapshotId snapshot, absl::FunctionRef<bool(const UndoIndex&)> visitor,
-                                  RequestDeadline deadline);
+  Task<Status> visit_undo_indexes(SnapshotId snapshot, VolumeBlockRange blocks,
+                                  absl::FunctionRef<bool(const UndoIndex&)> visitor, RequestDeadline deadline);
   // Sets those of `entries` that are empty and have a key. They stand for the blocks from `first_block` on.
   Task<Status> find_undo_entries(SnapshotId snapshot, uint64_t first_block, std::span<std::optional<UndoEntry>> entries,
                                  RequestDeadline deadline);
@@ -426,7 +426,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::map<uint32_t, MergeEstimate> merge_estimates_;  // By hidden log.
   uint64_t cut_count_ = 0;
   std::shared_ptr<Rollback> rollback_;  // The progress of restore_blocks() in this term, or null.
-  const std::shared_ptr<TimePoint> index_load_time_ = std::make_shared<TimePoint>();  // See UndoLogServices.
+  const std::shared_ptr<IndexAccount> index_account_ =
+      std::make_shared<IndexAccount>(services_.index_totals, context_.options.max_snapshot_index_bytes);
   bool is_cut_prepared_ = false;
   bool is_held_ = false;        // By a cut.
   bool has_lost_keys_ = false;  // A log that a snapshot reads has had one in this term.
