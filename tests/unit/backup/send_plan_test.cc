@@ -46,6 +46,7 @@ std::vector<SendVolume> list_targets() {
   }
   add_variants([](SendVolume& target) { target.is_empty = true; }, targets.size());
   add_variants([](SendVolume& target) { target.is_backup = target.is_received = true; }, targets.size());
+  add_variants([](SendVolume& target) { target.is_partial = true; }, targets.size());
   std::vector<SendProgress> records;
   for (const char* source : {"source", "other"}) {
     for (const char* origin : {"source-old", "source-new"}) {
@@ -72,6 +73,14 @@ void check_plan(const SendVolume& source, const SendVolume& target, const SendRe
     const ListedSnapshot* const entry = target.find_snapshot(&ListedSnapshot::name, name);
     return entry != nullptr ? entry->state : ListedState::kExpired;
   };
+  if (request.is_backup) {
+    // A reference is content that one of the two volumes can read. The source's `later` follows the sent snapshot.
+    const bool has_reference = std::ranges::any_of(target.snapshots, &ListedSnapshot::is_ready) ||
+                               get_state("new") == ListedState::kBookmark ||
+                               (get_state("old") == ListedState::kBookmark && source.snapshots[0].is_ready());
+    const bool has_unfinished_send = target.stage > SendStage::kChecking;
+    ASSERT_EQ(plan.ok(), has_reference || target.is_partial || target.is_backup || has_unfinished_send);
+  }
   if (!plan.ok()) {
     // Only a send without consent is refused, and never one that continues its own copy.
     ASSERT_TRUE(absl::IsFailedPrecondition(plan.status()));
