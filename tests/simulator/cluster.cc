@@ -129,9 +129,10 @@ void Cluster::format_disks() {
 
 ControllerExecutors Cluster::create_executors(Node& node) {
   if (options_.has_four_foreground_threads) {
-    while (node.executors.size() < 5) node.executors.push_back(&scheduler_.create_executor());
+    while (node.executors.size() < (options_.has_lane_executors ? 9 : 5))
+      node.executors.push_back(&scheduler_.create_executor());
     const auto first = node.executors.begin();
-    return {*first, {first + 1, first + 5}, {*first}, {*first}};
+    return {*first, {first + 1, first + 5}, {*first}, {*first}, {first + 5, node.executors.end()}};
   }
   if (options_.separate_destage_thread_count != 0) {
     while (node.executors.size() < 2 + options_.separate_destage_thread_count)

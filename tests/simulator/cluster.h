@@ -28,6 +28,7 @@ struct ClusterOptions {
   uint32_t separate_destage_thread_count = 0;
   // Instead of a random arrangement: four foreground threads, and one for everything else.
   bool has_four_foreground_threads = false;
+  bool has_lane_executors = false;  // Those four get one each, which follow them in Node::executors.
 };
 
 // A small set whose timeouts are a tenth of the defaults.

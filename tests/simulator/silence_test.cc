@@ -35,6 +35,37 @@ TEST(SilenceTest, StarvedThreadCostsNoDiskItsSession) {
   set.verify_set();
 }
 
+// Another thread runs the lane meanwhile, but the requests that the starved one has submitted do not complete.
+TEST(SilenceTest, StarvedSubmitterOfALaneCostsNoDiskItsSession) {
+  ClusterOptions options = make_cluster_options(4, 2);
+  options.has_four_foreground_threads = options.has_lane_executors = true;
+  TestSet set(options);
+  VolumeModel& volume = set.create_full_volume();
+  const Duration stall_duration = 6 * options.engine.absence_timeout;
+  for (SimulatedExecutor* executor : std::span(set.get_node().executors).subspan(1, 4)) {
+    set.get_cluster().suspend_reply_bound_until(set.get_scheduler().get_time() + 2 * stall_duration);
+    size_t held_count = 0;
+    set.set_delay_function([&](const OperationInfo& operation) {
+      if (!set.is_data_record_write(operation)) return options.disk_latency;
+      ++held_count;
+      return stall_duration;
+    });
+    const auto result = set.start_request(volume, {RequestType::kWrite, 0, kBlockSize});
+    set.run_for(5ms);
+    set.set_delay_function(nullptr);
+    ASSERT_GT(held_count, 0);
+    executor->set_paused(true);
+    set.run_for(2 * options.engine.absence_timeout);
+    set.start_request(volume, {RequestType::kRead, 16 * kBlockSize, 64 * kBlockSize});
+    set.run_for(stall_duration - 2 * options.engine.absence_timeout - 5ms);
+    executor->set_paused(false);
+    set.run_for(options.engine.absence_timeout);
+    EXPECT_EQ(*result, Status());
+  }
+  EXPECT_EQ(get_counter(set, "disconnects"), 0);
+  set.verify_set();
+}
+
 TEST(SilenceTest, DiskThatServesADeepQueueInOrderKeepsItsSession) {
   TestSet set(4, 1);
   VolumeModel& volume = set.create_full_volume();

@@ -77,7 +77,10 @@ ActiveSet::ActiveSet(ControllerResources& resources, TakeoverResult& takeover, E
           array_, membership_, pacer_, make_window_workers(), [this](uint64_t row) { return describe_row(row); },
           [this](std::function<bool()> can_continue) {
             return journal_maintenance_.scrub_regions(std::move(can_continue));
-          }) {}
+          }) {
+  for (size_t lane = 0; lane < resources.executors.lane.size(); ++lane)
+    foreground_channels_[lane]->set_thread_channels(std::span(bulk_channels_).last(foreground_channels_.size()));
+}
 
 std::vector<std::unique_ptr<WindowWorker>> ActiveSet::make_window_workers() {
   const ControllerExecutors& executors = resources_.executors;

@@ -39,7 +39,8 @@ Task<> Channels::run() {
       follow_session(slot);
     }
     if (is_stopped) co_return;
-    pause_detector_.record_heartbeat(now);
+    const auto is_starved = [now](const Channels* channels) { return channels->pause_detector_.is_paused(now); };
+    if (std::ranges::none_of(thread_channels_, is_starved)) pause_detector_.record_heartbeat(now);
     sessions_.pause_detector.record_heartbeat(now);
     for (uint32_t slot = 0; slot < channels_.size(); ++slot) {
       if (channels_[slot].session_id == kNoSession) continue;

@@ -64,6 +64,9 @@ class Channels {
   }
   // Whether the disk has passed over a read of the block at `offset`, and still has not answered it (S6).
   bool has_hung_read(uint32_t slot, uint64_t offset) const;
+  // For an executor that runs on the threads of `thread_channels`. A drive's request completes only while the thread
+  // that has submitted it runs, so the starvation of any of them is no silence of a disk (S1). Call it before run().
+  void set_thread_channels(std::span<Channels* const> thread_channels) { thread_channels_ = thread_channels; }
   // Follows the sessions until the scope stops, then completes every request.
   Task<> run();
 
@@ -163,6 +166,7 @@ class Channels {
   Executor& executor_;
   const TrafficClass traffic_class_;
   PauseDetector pause_detector_;  // Of this thread.
+  std::span<Channels* const> thread_channels_;
   std::vector<Channel> channels_;
   std::list<Request> spare_requests_;
   SpareBuffers spare_buffers_;

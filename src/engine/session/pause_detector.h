@@ -27,6 +27,7 @@ class PauseDetector {
   Duration get_running_duration(TimePoint start_time, TimePoint now) const {
     return now - start_time - get_paused_duration(start_time, now);
   }
+  bool is_paused(TimePoint now) const { return get_last_pause_end(now) == now; }
   // `now` if no heartbeat has ended the pause yet, and TimePoint::min() if there was none.
   TimePoint get_last_pause_end(TimePoint now) const;
 
