@@ -586,7 +586,7 @@ Result<HostPort> find_nbd_address(const SendEndpoint& endpoint, const std::strin
 }
 
 Result<SendReport> send_snapshot(const SendEndpoint& source, const SendEndpoint& target, const SendOptions& options) {
-  const Result<std::unique_ptr<EventLoopThread>> thread = EventLoopThread::start();
+  const Result<std::unique_ptr<EventLoopThread>> thread = EventLoopThread::start({.loop = {.uses_io_uring = false}});
   ECVOL_RETURN_IF_ERROR(thread.status());
   return SnapshotSender((*thread)->get_loop(), source, target, options).run();
 }
