@@ -33,6 +33,7 @@ def export_as_file(uri, directory):
             assert process.returncode is None
             yield path
             run_program("umount", "--lazy", path)
+            path.unlink()
             assert process.wait(60) == 0
         finally:
             process.terminate()
@@ -48,6 +49,8 @@ def mount_volume(uri, directory):
             yield mount_point
         finally:
             run_program("umount", mount_point)
+            # This also unmounts the copies in the mount namespaces that other tests have created meanwhile.
+            mount_point.rmdir()
 
 
 def make_block(file_index, block_index):

@@ -49,6 +49,8 @@ class BadSectorTest : public testing::Test {
     if (!server_) return;
     EXPECT_EQ(run_command({"/sbin/losetup", "--detach", device_path_}).status(), Status());
     EXPECT_EQ(run_command({"/bin/umount", "--lazy", directory_.get_path("mount")}).status(), Status());
+    // This also unmounts the copies in the mount namespaces that other processes have created meanwhile.
+    std::filesystem::remove(directory_.get_path("mount"));
     EXPECT_TRUE(server_->wait_for_exit(kTestTimeout));
   }
 
