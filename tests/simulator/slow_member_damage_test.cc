@@ -18,12 +18,12 @@ class SlowMemberDamageTest : public testing::Test {
     }
   }
 
-  void add_media_errors(bool is_cleared_by_write) {
+  void add_media_errors(bool is_cleared_by_write, ReadFault::Kind kind = ReadFault::Kind::kMediaError) {
     std::vector<uint64_t> disk_blocks;
     disk_blocks.reserve(damaged_blocks_.size());
     for (const uint64_t block : damaged_blocks_) disk_blocks.push_back(set_.find_home(volume_, block).disk_block);
-    for (const uint64_t disk_block : disk_blocks)
-      set_.get_disk(kDamagedMember).add_read_fault(disk_block, 1, {.is_cleared_by_write = is_cleared_by_write});
+    const ReadFault fault{.kind = kind, .is_cleared_by_write = is_cleared_by_write};
+    for (const uint64_t disk_block : disk_blocks) set_.get_disk(kDamagedMember).add_read_fault(disk_block, 1, fault);
   }
 
   // The slow member's blocks in the damaged rows.
@@ -51,6 +51,20 @@ class SlowMemberDamageTest : public testing::Test {
     set_.run_for(10 * absence_timeout_);
     set_.get_disk(kSlowMember).set_delay_function(nullptr);
     set_.run_for(10 * absence_timeout_);
+  }
+
+  void write_after_takeover(SimulatedDisk::DelayFunction get_delay) {
+    add_media_errors(/*is_cleared_by_write=*/false);
+    set_.remove_member(0);
+    set_.run_for(4 * absence_timeout_);
+    set_.get_disk(kSlowMember).set_delay_function(std::move(get_delay));
+    set_.restart_controller();
+    set_.wait_until([](const SetStatus& status) { return status.members[kSlowMember].state == MemberState::kAbsent; });
+    set_.require_ok(set_.write_blocks(volume_, 0, 64));
+    set_.run_for(4 * absence_timeout_);
+    set_.get_disk(kSlowMember).set_delay_function(nullptr);
+    set_.run_for(40 * absence_timeout_);
+    expect_no_loss();
   }
 
   void expect_no_loss() {
@@ -107,6 +121,64 @@ TEST_F(SlowMemberDamageTest, EvictionLosesNoWriteToUnknownBlocksThatNoWriteRepai
   // That eviction has found more damaged rows than one record holds.
   EXPECT_EQ(set_.get_status().counters.at("evictions"), 1);
   expect_no_loss();
+}
+
+// A read of such a sector ends its disk's session, so it shows no media error at first.
+TEST_F(SlowMemberDamageTest, EvictionLosesNoWriteToBlocksWhoseReadsEndTheSession) {
+  damaged_blocks_.resize(2);
+  add_media_errors(/*is_cleared_by_write=*/false, ReadFault::Kind::kIoError);
+  set_.remove_member(0);
+  delay_home_writes();
+  for (int round = 0; round < 20; ++round) {
+    set_.require_ok(set_.write_blocks(volume_, 0, 64));
+    set_.run_for(absence_timeout_ / 2);
+  }
+  set_.get_disk(kSlowMember).set_delay_function(nullptr);
+  set_.run_for(40 * absence_timeout_);
+  EXPECT_GT(set_.get_status().counters.at("evictions"), 0);
+  expect_no_loss();
+}
+
+// The new term serves before the slow member has finished its handshake, and knows neither the sectors nor an eviction.
+TEST_F(SlowMemberDamageTest, TakeoverLosesNoWriteWhileTheSlowMemberConnects) {
+  write_after_takeover([this](const OperationInfo&) { return 9 * absence_timeout_ / 10; });
+}
+
+TEST_F(SlowMemberDamageTest, TakeoverLosesNoWriteIfTheSlowMembersHandshakeTimesOut) {
+  write_after_takeover([this](const OperationInfo&) { return 3 * absence_timeout_ / 2; });
+}
+
+TEST_F(SlowMemberDamageTest, TakeoverLosesNoWriteIfAMemberIsTooSlowToReadItsJournal) {
+  const uint64_t first_block = read_superblock(set_.get_disk(1))->layout.get_segment_offset(0) / kBlockSize;
+  write_after_takeover([this, first_block](const OperationInfo& operation) {
+    return operation.first_block >= first_block ? 9 * absence_timeout_ / 10 : Duration();
+  });
+}
+
+TEST_F(SlowMemberDamageTest, OfflineMemberCostsNoWriteToUnknownBlocksThatNoWriteRepairs) {
+  add_media_errors(/*is_cleared_by_write=*/false);
+  set_.remove_member(0);
+  set_.require_ok(set_.call(set_.get_controller().set_disk_offline(kSlowMember)));
+  set_.require_ok(set_.write_blocks(volume_, 0, 64));
+  set_.run_for(4 * absence_timeout_);
+  set_.require_ok(set_.call(set_.get_controller().set_disk_online(kSlowMember, "")));
+  set_.run_for(40 * absence_timeout_);
+  expect_no_loss();
+}
+
+// The disk of the hung member can be opened, so each omission waits for a read of its row.
+TEST(HungMemberTest, TakeoverWithoutRedundancyKeepsWriting) {
+  TestSet set(4, 2);
+  VolumeModel& volume = set.create_full_volume();
+  const Duration absence_timeout = set.get_cluster().get_options().engine.absence_timeout;
+  set.remove_member(0);
+  set.get_disk(1).hold_requests();
+  set.restart_controller();
+  const TimePoint start_time = set.get_scheduler().get_time();
+  for (uint64_t block = 0; block < 512; block += 64) set.require_ok(set.write_blocks(volume, block, 64));
+  set.wait_until_destaged();
+  EXPECT_LT(set.get_scheduler().get_time() - start_time, 2 * absence_timeout);
+  set.verify_volumes();
 }
 
 // The slow member has the row's only parity, which a destage would omit before the home writer gets it.

@@ -289,7 +289,7 @@ void HomeWriter::start_omission_reads() {
 }
 
 bool HomeWriter::needs_omission_read(const HomeWrites& content) const {
-  return validity_.is_evicted(slot_) && std::ranges::any_of(content.writes, [&](const HomeWrites::Write& write) {
+  return validity_.is_presumed_alive(slot_) && std::ranges::any_of(content.writes, [&](const HomeWrites::Write& write) {
            return omission_reader_.needs_read(write.row);
          });
 }

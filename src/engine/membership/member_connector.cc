@@ -29,7 +29,7 @@ Task<DiskProbe> probe_disk(MemberTable& table, std::string address) {
       superblock = status;
   }
   if (superblock.ok()) co_await table.examine_promise(*superblock);
-  co_return DiskProbe{address, std::move(superblock), std::move(identity)};
+  co_return DiskProbe{address, std::move(superblock), std::move(identity), /*was_opened=*/true};
 }
 
 Task<Result<DiskHandle>> open_recorded_disk(MemberTable& table, MemberRecord record) {
@@ -85,6 +85,7 @@ void MemberConnector::start() {
 
 void MemberConnector::evict_disk(uint32_t slot, const std::string& reason) {
   eviction_end_times_[slot] = get_time() + context_.options.absence_timeout;
+  evicted_slots_.insert(slot);
   table_.end_session(slot, reason);
 }
 
@@ -105,7 +106,10 @@ Task<> MemberConnector::keep_connected(uint32_t slot) {
   Member& member = table_.get_member(slot);
   SearchPointer search;
   while (co_await context_.scope.wait_until(sessions_.changed, [&] { return member.can_connect(); })) {
-    if (!search || is_void(*search)) search = std::make_shared<Search>(Search{slot, member.get_epoch()});
+    if (!search || is_void(*search)) {
+      search = std::make_shared<Search>(Search{slot, member.get_epoch()});
+      evicted_slots_.erase(slot);
+    }
     const TimePoint start_time = get_time();
     const Status status = co_await connect_slot(search);
     sessions_.first_attempt_members = sessions_.first_attempt_members.load() - BitMask::make_single(slot);
@@ -113,9 +117,12 @@ Task<> MemberConnector::keep_connected(uint32_t slot) {
     if (!status.ok()) {
       // One reservation conflict shows another controller's takeover, and no defect of the disk.
       const bool is_preempted = absl::IsPermissionDenied(status) && search->retry_delay == Duration{};
-      member.record_failure(
-          absl::IsUnavailable(status) || is_preempted ? ConnectionState::kUnreachable : ConnectionState::kFailed,
-          get_message(status), get_time(), absl::IsDataLoss(status) || absl::IsResourceExhausted(status));
+      const bool is_unreachable = absl::IsUnavailable(status) || is_preempted;
+      // A slow disk's queue may outlast the timeout of a request, so only a failed open shows that it is gone (A12).
+      table_.validity.set_presumed_alive(slot, is_unreachable && (search->was_opened || evicted_slots_.contains(slot)));
+      member.record_failure(is_unreachable ? ConnectionState::kUnreachable : ConnectionState::kFailed,
+                            get_message(status), get_time(),
+                            absl::IsDataLoss(status) || absl::IsResourceExhausted(status));
     }
     co_await wait_before_retry(*search, status.ok() ? std::optional(get_time() - start_time) : std::nullopt);
   }
@@ -245,6 +252,7 @@ Task<Status> MemberConnector::connect_slot(SearchPointer search) {
   // An older copy at another address may be a backup. It must not displace a disk that is only unreachable.
   if (!is_current_slot_disk(*search, probe)) probe = co_await probe_slot(*search);
   if (is_void(*search)) co_return make_void_attempt_error(search->slot);
+  search->was_opened = probe.was_opened;
   if (is_current_slot_disk(*search, probe)) co_return co_await run_session(*search, std::move(probe));
 
   // Another member has moved here and left its address to this one, which a search would not probe.
@@ -378,6 +386,7 @@ Task<Status> MemberConnector::run_session(Search& search, DiskProbe probe) {
     table_.state.move_slot(slot, address);
   }
   table_.slots[slot].absence_timer.update_absence(/*is_absent=*/false, get_time(), sessions_.pause_detector);
+  evicted_slots_.erase(slot);
   table_.get_member(slot).start_session(disk.get_drive_identity());
   const BitMask other_local_slots = sessions_.local_slots.load() - BitMask::make_single(slot);
   sessions_.local_slots = disk.is_local() ? other_local_slots | BitMask::make_single(slot) : other_local_slots;

@@ -11,6 +11,7 @@ struct DiskProbe {
   std::string address;
   Result<Superblock> superblock;
   DriveIdentity identity{};
+  bool was_opened = false;
 };
 // Reads a superblock without a reservation. Every failure to open the disk is kUnavailable.
 Task<DiskProbe> probe_disk(MemberTable& table, std::string address);
@@ -40,6 +41,7 @@ class MemberConnector {
     Duration retry_delay{};
     TimePoint next_search_time{};
     std::optional<TimePoint> displacement_time{};  // Since when another disk, or an older copy, is at the address.
+    bool was_opened = false;                       // In the last attempt.
     bool has_silent_address = false;         // In the last search, an address that no other disk has did not answer.
     Result<std::string> found_address = "";  // From the last background search; the next attempt tries it first.
   };
@@ -68,6 +70,7 @@ class MemberConnector {
   std::vector<std::string> known_addresses_;
   std::map<Uuid, std::string> last_paths_;     // The device of each disk's last session.
   std::vector<TimePoint> eviction_end_times_;  // By slot.
+  BitMask evicted_slots_;                      // Their disk's last session has ended with evict_disk().
   Notifier probe_ended_;                       // It wakes no other thread.
 };
 

@@ -207,10 +207,7 @@ void Membership::evict_lagging_member() {
     if (slot >= table_.state.slots.size() || !table_.has_session(slot)) continue;
     if (!can_tolerate_eviction(table_, slot)) continue;
     table_.record_out_of_sync(slot);
-    if (is_in_service_) {
-      sessions_.get_statistics(slot).evicted_session_id = sessions_.get_session_id(slot);
-      validity_.set_evicted(slot);
-    }
+    if (is_in_service_) sessions_.get_statistics(slot).evicted_session_id = sessions_.get_session_id(slot);
     connector_.evict_disk(
         slot, fmt::format("writes take more than {:.1f} s", to_seconds(lag_monitor_.get_lag(slot, get_time()))));
     context_.counters.evictions.add();

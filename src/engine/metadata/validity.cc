@@ -231,7 +231,7 @@ bool Validity::try_omit(DiskReference disk, RowRange range) {
 bool Validity::try_omit_on_all_disks(uint32_t member, uint64_t row) {
   if (!slots_[member].is_omittable) return false;
   const std::lock_guard lock(mutex_);
-  if (is_last_spare_evicted(member, row, connected_slots_)) return false;
+  if (has_last_spare_block(member, row, connected_slots_)) return false;
   for (const uint32_t slot : get_slots(member)) {
     if (!can_omit(slot, {row, row + 1})) return false;
   }
@@ -261,13 +261,13 @@ void Validity::mark_dirty(uint32_t slot, RowRange range) {
 }
 
 // Whether the row has a damaged block, and fewer than k usable ones without that of the member's primary. A block that
-// has not been read since a media error counts as damaged.
+// has not been read since a media error counts as damaged, also while its primary is between two sessions.
 bool Validity::is_last_redundancy(uint32_t member, uint64_t row) const {
   const BitMask invalid = get_invalid_members(row);
   bool has_damage = false;
   for (const uint32_t other : invalid) has_damage |= has_mark(other, RowMark::kRepairable, row);
   BitMask slots = connected_slots_ - BitMask::make_single(member);
-  for (const uint32_t slot : BitMask{slots}) {
+  for (const uint32_t slot : slots | (layout_.get_all_members() - BitMask::make_single(member))) {
     if (!get_defects(slot).contains(row) || !is_block_valid(slot, row)) continue;
     has_damage = true;
     slots.erase(slot);
@@ -355,7 +355,7 @@ void Validity::set_connected(uint32_t slot, bool is_connected) {
   const std::lock_guard lock(mutex_);
   const BitMask single = BitMask::make_single(slot);
   connected_slots_ = is_connected ? connected_slots_ | single : connected_slots_ - single;
-  if (is_connected) slots_[slot].is_evicted = false;
+  slots_[slot].is_presumed_alive = !is_connected;
 }
 
 void Validity::set_omittable(uint32_t slot, bool is_omittable) {
@@ -382,7 +382,7 @@ void Validity::reset_slot(uint32_t slot, uint64_t cursor) {
   SlotValidity& state = slots_[slot];
   const std::lock_guard lock(mutex_);
   ++state.generation;
-  state.is_evicted = false;
+  state.is_presumed_alive = true;
   state.suspected_row.reset();
   state.has_clean_disk = true;
   state.defects.load()->erase_rows({0, layout_.get_row_count()});
@@ -405,7 +405,7 @@ void Validity::exchange_disks(uint32_t mirror_slot) {
   for (const uint32_t slot : {member, mirror_slot}) {
     ECVOL_CHECK(!connected_slots_.contains(slot), slot);
     ++slots_[slot].generation;
-    slots_[slot].is_evicted = false;
+    slots_[slot].is_presumed_alive = true;
     slots_[slot].is_scrub_outdated = true;
     slots_[slot].has_clean_disk = false;
   }

@@ -133,18 +133,20 @@ class Validity {
   // that is invalidatable. A damaged row keeps k usable blocks. Every write to a slot is preceded by this call, also
   // when it is repeated. It fails if the disk has left its slot.
   bool try_omit(DiskReference disk, RowRange range);
-  // The same for all disks of `member`, or for none. It leaves the case of is_last_spare_evicted() to the home writer.
+  // The same for all disks of `member`, or for none. It leaves the case of has_last_spare_block() to the home writer.
   bool try_omit_on_all_disks(uint32_t member, uint64_t row);
   // Whether try_omit() refuses the member's block because of other damage in its row (A12).
   bool is_needed_by_damaged_row(uint32_t member, uint64_t row) {
     const std::lock_guard lock(mutex_);
     return is_block_valid(member, row) && is_last_redundancy(member, row);
   }
-  // Whether the primary in `slot` has no session only because it was too slow.
-  bool is_evicted(uint32_t slot) const { return slots_[slot].is_evicted.load(); }
+  // Whether `slot` is a primary without a session whose disk has not proved dead. It may be only slow (A12).
+  bool is_presumed_alive(uint32_t slot) const {
+    return slot < layout_.get_member_count() && slots_[slot].is_presumed_alive.load();
+  }
   // Whether that disk has a valid block of `row`, and `connected_slots` supply at most k.
-  bool is_last_spare_evicted(uint32_t slot, uint64_t row, BitMask connected_slots) const {
-    return is_evicted(slot) && is_block_valid(slot, row) &&
+  bool has_last_spare_block(uint32_t slot, uint64_t row, BitMask connected_slots) const {
+    return is_presumed_alive(slot) && is_block_valid(slot, row) &&
            get_readable_members(row, connected_slots).get_count() <= layout_.data_count;
   }
   // Repeats an omission that an intent records, unless the slot has been in sync since.
@@ -173,8 +175,8 @@ class Validity {
 
   // For the membership.
   void set_connected(uint32_t slot, bool is_connected);
-  // Lasts until the slot has a session or another disk.
-  void set_evicted(uint32_t slot) { slots_[slot].is_evicted = slot < layout_.get_member_count(); }
+  // For an attempt to connect that has failed. The presumption holds from the start of a term and the end of a session.
+  void set_presumed_alive(uint32_t slot, bool is_alive) { slots_[slot].is_presumed_alive = is_alive; }
   void set_omittable(uint32_t slot, bool is_omittable);
   // Lets an omission invalidate a valid row, until omissions are forbidden.
   void set_invalidatable(uint32_t slot);
@@ -220,7 +222,7 @@ class Validity {
     std::array<std::atomic<MarkSet*>, kRowMarkCount> mark_sets{};
     std::atomic<DefectList*> defects = nullptr;
     std::atomic<bool> is_omittable = false;
-    std::atomic<bool> is_evicted = false;
+    std::atomic<bool> is_presumed_alive = true;
     std::atomic<uint32_t> member = 0;
     std::atomic<uint64_t> mirror_slots = 0;  // Of a primary.
     bool is_invalidatable = false;
