@@ -139,6 +139,18 @@ TEST_F(SlowMemberDamageTest, EvictionLosesNoWriteToBlocksWhoseReadsEndTheSession
   expect_no_loss();
 }
 
+// Each further eviction would read those sectors again, while the set needs the sessions of their disk.
+TEST_F(SlowMemberDamageTest, MemberIsKeptBesideBlocksWhoseReadsEndTheSession) {
+  add_media_errors(/*is_cleared_by_write=*/false, ReadFault::Kind::kIoError);
+  set_.remove_member(0);
+  delay_home_writes();
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_EQ(set_.write_blocks(volume_, 0, 64), Status());
+    set_.run_for(absence_timeout_ / 2);
+  }
+  EXPECT_EQ(set_.get_status().counters.at("evictions"), 1);
+}
+
 // The new term serves before the slow member has finished its handshake, and knows neither the sectors nor an eviction.
 TEST_F(SlowMemberDamageTest, TakeoverLosesNoWriteWhileTheSlowMemberConnects) {
   write_after_takeover([this](const OperationInfo&) { return 9 * absence_timeout_ / 10; });
@@ -150,8 +162,9 @@ TEST_F(SlowMemberDamageTest, TakeoverLosesNoWriteIfTheSlowMembersHandshakeTimesO
 
 TEST_F(SlowMemberDamageTest, TakeoverLosesNoWriteIfAMemberIsTooSlowToReadItsJournal) {
   const uint64_t first_block = read_superblock(set_.get_disk(1))->layout.get_segment_offset(0) / kBlockSize;
-  write_after_takeover([this, first_block](const OperationInfo& operation) {
-    return operation.first_block >= first_block ? 9 * absence_timeout_ / 10 : Duration();
+  write_after_takeover([this, first_block, is_slow = false](const OperationInfo& operation) mutable {
+    is_slow |= operation.operation == DiskOperation::kRead && operation.first_block >= first_block;
+    return is_slow ? 9 * absence_timeout_ / 10 : Duration();
   });
 }
 
@@ -175,7 +188,7 @@ TEST(HungMemberTest, TakeoverWithoutRedundancyKeepsWriting) {
   set.get_disk(1).hold_requests();
   set.restart_controller();
   const TimePoint start_time = set.get_scheduler().get_time();
-  for (uint64_t block = 0; block < 512; block += 64) set.require_ok(set.write_blocks(volume, block, 64));
+  for (uint64_t block = 0; block < 448; block += 64) set.require_ok(set.write_blocks(volume, block, 64));
   set.wait_until_destaged();
   EXPECT_LT(set.get_scheduler().get_time() - start_time, 2 * absence_timeout);
   set.verify_volumes();

@@ -10,15 +10,19 @@ namespace ecvol {
 namespace {
 
 // A row with an unreadable block may need the evicted member, whose write then stays in the journal (A12). So a member
-// counts as lost only if it has more such blocks than one record can hold rows (S7).
+// counts as lost only if it has more such blocks than one record can hold rows (S7), or if reads have recently
+// kept ending its sessions, as those before the omissions would do again.
 bool can_tolerate_eviction(const MemberTable& table, uint32_t slot) {
   const Layout& layout = table.layout;
   const uint64_t max_held_row_count = layout.get_max_record_block_count() / layout.get_member_count();
+  const TimePoint min_failure_time = get_time() - table.context.timeouts.failed_read_history_duration;
   BitMask damaged_members;
   for (const uint32_t member : layout.get_all_members() - BitMask::make_single(slot)) {
     const DefectList& defects = table.validity.get_defects(member);
-    if (defects.defective_rows.get_count() + defects.unconfirmed_rows.get_count() > max_held_row_count)
+    if (defects.defective_rows.get_count() + defects.unconfirmed_rows.get_count() > max_held_row_count ||
+        table.sessions.get_activity(member).failed_reads.get_isolated_failure_time() > min_failure_time) {
       damaged_members.insert(member);
+    }
   }
   // A disk that is out of sync counts as lost already, but a damaged row may need its valid block. A mirror holds no
   // tail for that.

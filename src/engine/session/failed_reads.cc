@@ -17,6 +17,7 @@ void FailedReads::set_disk(const Uuid& disk_uuid) {
   if (std::exchange(disk_uuid_, disk_uuid) == disk_uuid) return;
   recent_failures_.clear();
   blocks_.clear();
+  isolated_failure_time_ = TimePoint::min();
   is_recovering_ = false;
   update_bounds();
 }
@@ -89,6 +90,7 @@ void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint
     } else if (std::ranges::any_of(recent_failures_, has_offset)) {
       blocks_.try_emplace(offset);
     }
+    if (blocks_.contains(offset)) isolated_failure_time_ = now;
   }
   if (recent_failures_.size() == kMaxRecentFailureCount) recent_failures_.pop_front();
   recent_failures_.push_back(std::move(failure));

@@ -39,6 +39,8 @@ class FailedReads {
   void finish_retry();
   // The offsets of the blocks that count as unreadable, in ascending order.
   std::vector<uint64_t> list_unreadable_blocks() const;
+  // When a session last ended during a read of a block that is isolated then. A write of that block does not reset it.
+  TimePoint get_isolated_failure_time() const { return isolated_failure_time_.load(); }
   // The highest state of a block in `range`.
   State get_state(ByteRange range, TimePoint now) const;
   // The time until which the block at `offset` has a media error without being read, or TimePoint::min().
@@ -77,6 +79,7 @@ class FailedReads {
   TimePoint free_turn_time_;
   std::deque<Failure> recent_failures_;
   std::map<uint64_t, IsolatedBlock> blocks_;  // By offset.
+  std::atomic<TimePoint> isolated_failure_time_ = TimePoint::min();
   std::atomic<uint64_t> first_offset_ = 0;
   std::atomic<uint64_t> end_offset_ = 0;
 };
