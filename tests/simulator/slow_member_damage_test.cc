@@ -194,6 +194,25 @@ TEST(HungMemberTest, TakeoverWithoutRedundancyKeepsWriting) {
   set.verify_volumes();
 }
 
+// The clone's reservation is an extent of the deleted volume, which cannot be zeroed while one of its rows is held.
+TEST(HeldRowTest, WriteThatNeedsTheExtentOfAHeldRowEndsInTime) {
+  TestSet set(3, 1);
+  VolumeModel& template_volume = set.create_volume("template", kBlockSize);
+  set.fill_volume(template_volume);
+  set.require_ok(set.freeze_volume(template_volume));
+  VolumeModel& volume = set.create_full_volume();
+  const Home home = set.find_home(volume, 0);
+  set.get_disk(home.member_index).add_read_fault(home.disk_block, 1, {.is_cleared_by_write = false});
+  set.complete_scrub();
+  set.remove_member((home.member_index + 1) % 4);
+  set.require_ok(set.write_blocks(volume, 0, 48));
+  set.run_for(1s);
+  set.require_ok(set.delete_volume(volume));
+  const auto write =
+      set.start_request(set.clone_volume(template_volume, "clone"), {RequestType::kWrite, 0, kBlockSize});
+  EXPECT_TRUE(set.get_scheduler().run_until([&] { return write->has_value(); }, set.get_cluster().get_reply_bound()));
+}
+
 // The slow member has the row's only parity, which a destage would omit before the home writer gets it.
 TEST(SlowParityMemberTest, EvictionDelaysNoWriteAndLosesNoneToABlockThatNoWriteRepairs) {
   for (const bool is_defect_known : {false, true}) {

@@ -306,6 +306,7 @@ bool HomeWriter::omit_items() {
       item->content.report_flush(/*has_omission=*/true);
       item = settle_item(queued_, item);
     } else if (is_needed_by_damaged_row(item->content)) {
+      sessions_.held_write_time = get_time();
       is_holding_tail |= !item->content.owner->record_hold();
       ++item;
       report_held_write();

@@ -175,6 +175,8 @@ class Sessions {
   std::atomic<BitMask> slow_members;
   // Disconnected members with a home write that a damaged row needs, and that no lane can rejournal (A12).
   std::atomic<uint32_t> tail_holding_member_count = 0;
+  // When a home writer last held such a write, whether or not its lane can rejournal it.
+  std::atomic<TimePoint> held_write_time = TimePoint::min();
   // Slots whose last session was on a local drive.
   std::atomic<BitMask> local_slots;
   // Members whose first attempt of this term has not failed, and whose first session has not ended.

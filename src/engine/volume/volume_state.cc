@@ -190,9 +190,11 @@ std::vector<AllocationRun> VolumeState::list_allocation_runs(
   return runs;
 }
 
-// The only free extents may be released ones, whose zeroing waits for earlier reads and the catalog's destage.
+// The only free extents may be released ones, whose zeroing waits for earlier reads, for their held rows (A12)
+// and for the catalog's destage.
 bool VolumeState::is_allocation_blocked(RequestDeadline deadline) const {
-  return are_writes_blocked() || (get_time() >= deadline.time && lane_.has_blocked_row());
+  const bool has_held_row = services_.sessions.held_write_time.load() >= get_time() - context_.options.absence_timeout;
+  return are_writes_blocked() || (get_time() >= deadline.time && (lane_.has_blocked_row() || has_held_row));
 }
 
 Task<Status> VolumeState::map_extents(VolumeBlockRange blocks, RequestDeadline deadline, bool is_shared_only) {
