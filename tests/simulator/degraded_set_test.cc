@@ -35,23 +35,56 @@ TEST(DegradedSetTest, HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy) {
   });
 }
 
-TEST(DegradedSetTest, BlockOfAnAbsentMemberIsReportedIfItsParitiesAreCorrupt) {
-  expect_known_bug("the failing block is not reported", [] {
-    TestSet set(4, 2);
-    VolumeModel& volume = set.create_full_volume();
-    const Home home = set.find_home(volume, 0);
-    const Layout layout = read_superblock(set.get_disk(0))->layout;
-    const uint64_t row = home.disk_block - layout.get_row_offset(0) / kBlockSize;
-    set.restart_controller();
-    set.wait_for_state(SetState::kHealthy);
-    set.remove_member(home.member_index);
+// Block 0 is on an absent member, and both parities of its row are corrupt.
+class CorruptParitiesTest : public testing::Test {
+ protected:
+  CorruptParitiesTest() {
+    const Layout layout = read_superblock(set_.get_disk(0))->layout;
+    const uint64_t row = home_.disk_block - layout.get_row_offset(0) / kBlockSize;
+    set_.restart_controller();
+    set_.wait_for_state(SetState::kHealthy);
+    set_.remove_member(home_.member_index);
     for (const uint32_t position : {4, 5})
-      set.get_disk(layout.get_member(row, position)).get_media().corrupt_block(home.disk_block);
-    ASSERT_FALSE(set.read_blocks(volume, 0).ok());
-    set.run_for(1s);
-    const SetStatus status = set.get_status();
-    EXPECT_GT(status.bad_block_count + status.unreadable_block_count, 0) << "the failing block is not reported";
-  });
+      set_.get_disk(layout.get_member(row, position)).get_media().corrupt_block(home_.disk_block);
+    EXPECT_FALSE(set_.read_blocks(volume_, 0).ok());
+  }
+
+  void expect_failing_offsets(const std::vector<uint64_t>& expected_offsets) {
+    set_.run_for(1s);
+    const SetStatus status = set_.get_status();
+    EXPECT_EQ(status.bad_block_count + status.unreadable_block_count, expected_offsets.size());
+    const Result<std::vector<BadBlock>> blocks = set_.call(set_.get_controller().list_bad_blocks(100));
+    std::vector<uint64_t> offsets;
+    std::ranges::transform(blocks.value(), std::back_inserter(offsets), &BadBlock::offset);
+    EXPECT_EQ(offsets, expected_offsets);
+  }
+
+  TestSet set_{4, 2};
+  VolumeModel& volume_ = set_.create_full_volume();
+  const Home home_ = set_.find_home(volume_, 0);
+};
+
+TEST_F(CorruptParitiesTest, BlockIsReportedUntilItsMemberReturns) {
+  expect_failing_offsets({0});
+  set_.get_disk(home_.member_index).power_on();
+  expect_failing_offsets({});
+  EXPECT_EQ(set_.read_blocks(volume_, 0), Status());
+}
+
+TEST_F(CorruptParitiesTest, BlockIsReportedUntilItIsWritten) {
+  set_.require_ok(set_.write_blocks(volume_, 1));
+  expect_failing_offsets({0});
+  set_.require_ok(set_.write_blocks(volume_, 0));
+  expect_failing_offsets({});
+  EXPECT_EQ(set_.read_blocks(volume_, 0), Status());
+}
+
+TEST_F(CorruptParitiesTest, NextOwnerOfTheExtentHasNoFailingBlock) {
+  expect_failing_offsets({0});
+  set_.require_ok(set_.delete_volume(volume_));
+  set_.run_for(1s);
+  set_.create_volume("next", set_.get_status().free_bytes);
+  expect_failing_offsets({});
 }
 
 // Only the written blocks are intact in their rows, which have three losses for the moment (P7).

@@ -115,6 +115,11 @@ uint64_t Array::publish_rows(const std::vector<RowUpdate>& updates, bool is_repl
   }
   prefetches.start_prefetches();
   publish_blocks(updates, is_replayed, *batch);
+  if (!undecodable_rows.is_empty()) {
+    for (const RowUpdate& update : updates) {
+      for (const PositionBlock& content : update.blocks) undecodable_rows.record_write(update.row, content.position);
+    }
+  }
   // The entries change after the versions, so a reader that gets a new entry for an old block reads again.
   std::vector<LogRecord> records;
   if (checksums.exists()) {
@@ -248,6 +253,7 @@ Task<> Array::zero_rows(std::vector<RowRange> ranges) {
     ECVOL_CHECK(range.begin < range.end && range.end <= context.layout.get_row_count(), range.begin, range.end);
     const auto clear_rows = [&] {
       if (checksums.exists()) checksums.clear_rows(range, records);
+      undecodable_rows.erase_rows(range);
       for (uint32_t slot = 0; slot < context.layout.get_slot_count(); ++slot) validity.clear_damage(slot, range);
     };
     // A window that waits for a slow member reads the state of its rows again, and discards the changed blocks (R6).

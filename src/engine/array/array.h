@@ -7,6 +7,7 @@
 #include "engine/array/checksum_queue.h"
 #include "engine/array/home_writer.h"
 #include "engine/array/row_locks.h"
+#include "engine/array/undecodable_rows.h"
 #include "engine/array/undetermined_rows.h"
 #include "engine/array/verification_queue.h"
 #include "engine/checksum/checksum_table.h"
@@ -77,6 +78,7 @@ class Array {
   Overlay overlay;
   RowLocks locks;
   UndeterminedRows undetermined_rows;
+  UndecodableRows undecodable_rows;
   ChecksumTable checksums;
   ChecksumQueue checksum_queue;
   Notifier damage_marked;  // A block needs a repair.

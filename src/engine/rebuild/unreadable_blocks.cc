@@ -40,10 +40,21 @@ BitMask Walker::find_unreadable_positions(uint64_t row, BitMask slots, bool need
   const BitMask valid = layout.get_positions(row, validity_.get_readable_members(row, slots));
   const BitMask unknown = array_.undetermined_rows.get_unknown_positions(row);
   const BitMask usable = (valid - unknown) | published;
-  if (usable.get_count() >= layout.data_count + (needs_spare_block ? 1 : 0)) return {};
+  const bool has_enough_blocks = usable.get_count() >= layout.data_count + (needs_spare_block ? 1 : 0);
   // The journal holds the changed blocks of an undetermined row.
-  const BitMask missing = layout.get_data_positions() - unknown - (needs_spare_block ? published : usable);
+  const BitMask missing = has_enough_blocks
+                              ? array_.undecodable_rows.get_unknown_positions(row, valid) - usable
+                              : layout.get_data_positions() - unknown - (needs_spare_block ? published : usable);
   return missing - array_.get_marked_positions(row, missing, RowMark::kLost);
+}
+
+std::vector<uint64_t> Walker::list_failing_rows(uint64_t first_row) const {
+  const size_t max_count = pacer_.get_window_row_count();
+  std::vector<uint64_t> rows;
+  std::ranges::set_union(list_damaged_rows(first_row, kDefectMarks),
+                         array_.undecodable_rows.list_rows(first_row, max_count), std::back_inserter(rows));
+  rows.resize(std::min(rows.size(), max_count));
+  return rows;
 }
 
 bool Walker::has_spare_member(RowRange rows, BitMask members) const {
@@ -79,7 +90,7 @@ Task<> Walker::visit_unreadable_blocks(std::function<bool(BlockLocation)> visit)
   // The same holds while a row's entries are unreadable. The caller removes the blocks that are visited twice.
   std::vector<RowRange> unreadable_entry_ranges;
   for (uint64_t next_row = 0; !context_.scope.is_stopped(); co_await yield_execution()) {
-    const std::vector<uint64_t> rows = list_damaged_rows(next_row, kDefectMarks);
+    const std::vector<uint64_t> rows = list_failing_rows(next_row);
     if (rows.empty()) break;
     next_row = rows.back() + 1;
     for (const uint64_t row : rows) {
@@ -111,7 +122,7 @@ std::vector<BlockLocation> Walker::list_unreadable_blocks(size_t max_count) cons
   if (connected.contains_all(context_.layout.get_all_members()) || array_.sessions.has_excess_loss()) return {};
   std::map<uint64_t, bool> needs_spare_block;  // By examined row.
   for (uint64_t next_row = 0; needs_spare_block.size() < kMaxExaminedRowCount;) {
-    const std::vector<uint64_t> rows = list_damaged_rows(next_row, kDefectMarks);
+    const std::vector<uint64_t> rows = list_failing_rows(next_row);
     if (rows.empty()) break;
     next_row = rows.back() + 1;
     for (const uint64_t row : rows) {
@@ -137,7 +148,9 @@ std::vector<BlockLocation> Walker::list_unreadable_blocks(size_t max_count) cons
 }
 
 Task<> Walker::count_unreadable_blocks() {
-  const auto has_work = [this] { return unreadable_block_count_ != 0 || validity_.count_damage_marks() != 0; };
+  const auto has_work = [this] {
+    return unreadable_block_count_ != 0 || validity_.count_damage_marks() != 0 || !array_.undecodable_rows.is_empty();
+  };
   while (co_await context_.scope.wait_until(array_.damage_marked, has_work) &&
          co_await context_.scope.sleep_for(context_.timeouts.min_repair_pass_interval)) {
     unreadable_block_count_ = list_unreadable_blocks(SIZE_MAX).size();

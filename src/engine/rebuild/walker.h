@@ -73,6 +73,8 @@ class Walker {
   // unreadable_blocks.cc
   // The data blocks without a lost mark that `slots` cannot supply, or with `needs_spare_block` cannot verify.
   BitMask find_unreadable_positions(uint64_t row, BitMask slots, bool needs_spare_block) const;
+  // The first rows from `first_row` on that have a damaged block, or that a window could not decode.
+  std::vector<uint64_t> list_failing_rows(uint64_t first_row) const;
   // Whether more than k of `members` are valid in all of `rows`.
   bool has_spare_member(RowRange rows, BitMask members) const;
   Task<> count_unreadable_blocks();

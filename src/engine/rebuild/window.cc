@@ -76,6 +76,7 @@ void Window::apply_verdict(Row& row) {
   report_corruption(row, row.verdict->corrupt);
   if (!row.mirrored.is_empty()) result_.restored_rows.push_back(row.row);
   row.decision = decide_row(coding_, row, *row.verdict);
+  record_undecodable_blocks(row);
   if (row.decision.outcome == RowOutcome::kComplete) {
     accept_row(row);
   } else {
@@ -84,6 +85,15 @@ void Window::apply_verdict(Row& row) {
   if (!job_.targets.empty()) return;
   result_.has_unreachable_member |= !row.checksums || !row.unread.is_empty();
   result_.decoded_row_count += row.verdict->placeholders.is_empty() ? 1 : 0;
+}
+
+void Window::record_undecodable_blocks(const Row& row) {
+  const BitMask unknown = layout_.get_data_positions() - row.verdict.value().known - row.evidence.lost;
+  const bool has_failed_decoding = row.checksums && row.checksums->can_verify() && !row.checksums->is_loading &&
+                                   row.evidence.available.get_count() >= layout_.data_count;
+  if (!has_failed_decoding && !unknown.is_empty()) return;
+  array_.undecodable_rows.record_verdict(row.row, row.evidence.available, unknown);
+  if (!unknown.is_empty()) array_.damage_marked.notify_all();
 }
 
 void Window::remove_refuted_marks(const Row& row) {

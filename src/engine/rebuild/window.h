@@ -66,6 +66,7 @@ class Window {
 
   // window.cc
   void apply_verdict(Row& row);
+  void record_undecodable_blocks(const Row& row);
   // Removes kUnreadable from the blocks that were read and have failed a check.
   void remove_refuted_marks(const Row& row);
   void accept_row(Row& row);
