@@ -133,6 +133,41 @@ TEST_F(HeldWriteTest, DiscardReleasesARowWhoseDamagedMemberIsDead) {
   expect_no_loss();
 }
 
+// The dead member has missed no write, so its marked block may be readable again until it is replaced (A5).
+class ReplacedMemberDiscardTest : public HeldWriteTest {
+ protected:
+  void SetUp() override {
+    for (const uint32_t position : {0, 1, 2}) get_disk(position).get_media().set_media_error(disk_block);
+    set.complete_scrub();
+    set.remove_member(get_member(0));
+    set.run_for(kLongFaultDuration);
+    const DiscardProgress progress = discard_bad_blocks(set);
+    ASSERT_EQ(progress.discarded_row_count, 0);
+    ASSERT_EQ(progress.blocked_row_count, 1);
+    set.replace_member(get_member(0));
+    set.run_for(kLongFaultDuration);
+    ASSERT_EQ(discard_bad_blocks(set).discarded_row_count, 1);
+  }
+};
+
+TEST_F(ReplacedMemberDiscardTest, DiscardReleasesTheRow) {
+  for (const uint32_t position : {3, 1, 0, 2}) {
+    ASSERT_EQ(write_block(position), Status());
+    set.run_for(1s);
+    ASSERT_EQ(set.get_status().destage_backlog_bytes, 0) << "position=" << position;
+    set.restart_controller();
+    EXPECT_EQ(read_block(2).ok(), position == 2);
+  }
+  expect_no_loss();
+}
+
+TEST_F(ReplacedMemberDiscardTest, DiscardOutlastsALaterLoss) {
+  lose_fourth_block_temporarily();
+  ASSERT_EQ(write_block(3), Status());
+  set.run_for(1s);
+  EXPECT_EQ(set.get_status().destage_backlog_bytes, 0);
+}
+
 TEST_F(HeldWriteTest, DiscardBesideADeadMemberOutlastsALaterLoss) {
   discard_three_blocks(/*has_dead_member=*/true);
   lose_fourth_block_temporarily();
