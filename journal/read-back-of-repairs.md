@@ -28,3 +28,22 @@ That list left two faults: [sectors that no read had found](bugs/restart-forgets
 | Read each new block back, and keep its intent until then | Not built. The omission of a parity precedes the write, so a failed read-back would need a new kind of held row. |
 | Read the row from the other disks before the omission | Chosen. A sector that stays unreadable is unreadable before the write too. The read needs no fence, and its errors use the existing hold. |
 | The same for every absent member | Not built. A set with p dead disks would read k more blocks for each row that it writes, and such a member is a real loss. |
+
+## Which members get the read
+
+Only evicted members had it, so [a takeover](bugs/takeover-omits-writes-to-a-slow-member.md) and `disk offline` still lost writes.
+
+| Option | Result |
+|---|---|
+| Mark a member as evicted from a takeover until its first attempt fails | Built and dropped before a run. It misses a handshake that times out behind the disk's queue, a journal scan that is cut off, and an offline member. |
+| Every member without a session, until its disk cannot be opened or is unusable | Chosen. No path that ends a session has to remember it. A hung drive on a live server cannot be told from a slow one, and gets the read until it is replaced. |
+
+The cost arises only without redundancy, at the first write to each row. These are 4 KiB random writes to 8 GiB for 10 s, alternating on a loaded machine, so only the reads compare well:
+
+| Set | Blocks read for each write, before and after | Writes/s before | After |
+|---|---|---|---|
+| 3+1, one offline | 2.1 and 3.3; 2.0 and 3.4 | 41,700; 50,200 | 40,200; 39,800 |
+| 10+2, one dead and one hung | 5.1 and 6.9; 4.9 and 6.9 | 33,200; 41,900 | 28,500; 32,700 |
+| 10+2, one dead and one paused | 4.9 and 5.4 | 46,100 | 35,800 |
+
+No write took over 28 ms.

@@ -6,6 +6,7 @@
 
 **Cause.** `Walker::list_unreadable_blocks` derives its list from the rows' marks, and counts a block without a mark as usable. A failed decoding does not tell which parity is wrong. With media errors instead, the block is listed.
 
-**Open.** No fix has been tried. The row itself could be remembered as undecodable.
+**Fix.** The failed read already has a window verify its row. That window now records the blocks that it could not determine in `UndecodableRows`, and the reports include them while the row has no further block. A write of the block, the zeroing of its extent or a later window removes the entry.
+The list is in memory and has at most 65,536 rows. After a restart, the next read or scrub fills it again.
 
-**Expected failures.** `DegradedSetTest.BlockOfAnAbsentMemberIsReportedIfItsParitiesAreCorrupt`.
+**Tests.** `CorruptParitiesTest.*`.

@@ -11,7 +11,7 @@ A media error puts its block into the `DefectList`, so the write stays in the jo
 The rule needs no memory of earlier errors. [The decision](../read-back-of-repairs.md#an-eviction) has the options.
 
 On the real programs, a 3+1 set with 40 unknown sectors and a disk at 2 MB/s lost 62 blocks before the fix, and none after it.
-A member that is absent, and not evicted, gets no such read. An error that no read has found then counts as one of the p losses.
+Every member that may be alive [now gets that read](takeover-omits-writes-to-a-slow-member.md). Beside a dead one, an error that no read has found counts as one of the p losses.
 
 **Cost.** While an eviction leaves no redundancy, the first write to each row reads k more blocks. Its effect on the throughput was not measured.
 
