@@ -7,8 +7,8 @@
 namespace ecvol {
 namespace {
 
-// A change of threads costs cache misses, which a shorter wait does not justify.
-constexpr Duration kStealDelay = 80us;
+// A change of threads costs cache misses, which a shorter wait does not justify. An even load rarely reaches it.
+constexpr Duration kStealDelay = 200us;
 constexpr Duration kPollTimeResolution = 10us;
 constexpr Duration kMinHelpRequestInterval = 1ms;
 
