@@ -231,6 +231,50 @@ TEST_P(TrimOverloadTest, ManyVolumesTrimAtOnceWithoutErrorsAndWritesPassThem) {
   set.verify_set();
 }
 
+// 32 volumes have one trim each, which covers no extent and takes the whole dirty budget of zeros.
+class TrimRateTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kTrimSize = 256 * kKiB;
+  static constexpr int kTrimCount = 32;
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(3, 2, /*seed=*/1);
+    options.stripe_area_size = 8 * kMiB;
+    options.format.max_volume_count = 64;
+    options.format.extent_stripe_count = 22;
+    options.engine.max_dirty_bytes = 4 * kTrimSize;
+    options.engine.max_journal_bytes = 8 * kTrimSize;
+    options.engine.destage_delay = 100ms;
+    return options;
+  }
+
+  Duration measure_trims() {
+    const TimePoint start_time = set.get_scheduler().get_time();
+    Results results;
+    for (VolumeModel* volume : volumes)
+      results.push_back(set.start_request(*volume, {RequestType::kWriteZeroes, 0, kTrimSize}));
+    require_success(set, results);
+    return set.get_scheduler().get_time() - start_time;
+  }
+
+  TrimRateTest() {
+    for (int index = 0; index < kTrimCount; ++index) {
+      volumes.push_back(&set.create_volume(fmt::format("volume{}", index), 2 * kTrimSize));
+      set.fill_volume(*volumes.back());
+    }
+    set.wait_until_destaged();
+    set.get_tenant().permit_long_rounds();
+  }
+
+  TestSet set{make_options()};
+  std::vector<VolumeModel*> volumes;
+};
+
+TEST_F(TrimRateTest, DestageDelayDoesNotLimitTheRate) {
+  EXPECT_LT(measure_trims(), kTrimCount * make_options().engine.destage_delay / 8);
+  set.verify_set();
+}
+
 TEST(FreeingTest, VolumeIsCreatedAndWrittenDuringALongZeroing) {
   ClusterOptions options = make_cluster_options(3, 2);
   TestSet set(options);

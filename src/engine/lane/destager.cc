@@ -48,6 +48,19 @@ bool Destager::is_urgent() const {
   return trim_waiter_count_ > 0 || write_queue_.is_waiting_for_space() || budget_.is_destage_behind(context_.options);
 }
 
+// Zero blocks take almost none of `max_journal_bytes`, so nothing else keeps them from filling the home writers'
+// queues.
+TimePoint Destager::get_expedited_time() const {
+  const bool is_behind =
+      budget_.unsettled_bytes.load(std::memory_order_relaxed) > context_.options.max_journal_bytes / 4;
+  return is_behind ? TimePoint::min() : expedited_time_;
+}
+
+void Destager::expedite_dirty_rows() {
+  expedited_time_ = get_time();
+  wake_.notify_all();
+}
+
 size_t Destager::get_max_batch_count() const {
   return budget_.is_overloaded(context_.options) || cache_.is_dominant() ? kMaxBatchCountWhenBehind
                                                                          : kMaxRunningBatchCount;
@@ -56,7 +69,8 @@ size_t Destager::get_max_batch_count() const {
 TimePoint Destager::get_due_time() const {
   TimePoint due_time = cache_.get_retry_time().value_or(kNoDeadline);
   if (const std::optional<TimePoint> oldest_time = cache_.get_oldest_time()) {
-    due_time = std::min(due_time, *oldest_time + (is_urgent() ? Duration{} : context_.options.destage_delay));
+    const bool is_due = is_urgent() || *oldest_time <= get_expedited_time();
+    due_time = std::min(due_time, *oldest_time + (is_due ? Duration{} : context_.options.destage_delay));
   }
   return due_time;
 }
@@ -114,7 +128,8 @@ size_t Destager::count_urgent_full_rows() const {
 }
 
 void Destager::start_batch(TimePoint now, size_t max_row_count, bool is_compaction) {
-  const TimePoint dirty_before = is_urgent() ? now : now - context_.options.destage_delay / 2;
+  const TimePoint dirty_before =
+      is_urgent() ? now : std::max(now - context_.options.destage_delay / 2, get_expedited_time());
   const std::vector<uint64_t> taken_rows = cache_.take_rows(dirty_before, now, max_row_count, kMaxBatchBlockCount);
   std::vector<uint64_t> rows = taken_rows;
   std::erase_if(rows, [this](uint64_t row) { return held_rows_.contains(row); });

@@ -32,6 +32,8 @@ class Destager {
   // blocks of these rows are newer. Returns false if the journal has no space for the I/O timeout.
   Task<bool> rewrite_rows(std::vector<RowUpdate> updates);
   void notify_commit();
+  // The rows that are dirty now do not wait for `destage_delay`, unless the home writes are behind.
+  void expedite_dirty_rows();
   // Whether a home writer has just reported a held row. Any thread.
   bool has_held_row() const { return held_write_time_.load() > get_time() - context_.timeouts.supervision_interval; }
   // Returns when the tails have passed every data record that is committed now, and their rows have left the overlay,
@@ -67,6 +69,8 @@ class Destager {
   };
 
   bool is_urgent() const;
+  // Rows that have been dirty since this time or longer are due.
+  TimePoint get_expedited_time() const;
   size_t get_max_batch_count() const;
   TimePoint get_due_time() const;
   bool try_reserve_intent(uint64_t block_count);
@@ -141,6 +145,7 @@ class Destager {
   std::atomic<TimePoint> held_write_time_ = TimePoint::min();
   std::atomic<TimePoint> intent_trim_time_ = TimePoint::min();  // When `intent_tail_` last advanced.
   TimePoint rewrite_time_;                                      // When a rewrite last started or made progress.
+  TimePoint expedited_time_ = TimePoint::min();
   size_t running_count_ = 0;
   size_t trim_waiter_count_ = 0;
   bool is_idle_ = false;

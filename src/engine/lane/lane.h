@@ -88,6 +88,7 @@ class Lane {
   // For requests that start on this executor.
   SharedEntry& get_scope_entry() { return scope_entry_; }
   WriteQueue& get_write_queue() { return write_queue_; }
+  void expedite_destage() { destager_.expedite_dirty_rows(); }
   // Has a window read the selected rows at once, whose unreadable blocks may have returned since their last repair.
   void verify_undestageable_rows(const RowPredicate& is_selected);
   Task<bool> wait_until_trimmed(TimePoint deadline, RowPredicate is_row_awaited = nullptr) {

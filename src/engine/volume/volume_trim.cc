@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kBudgetPollInterval = 1ms;
 constexpr Duration kTrimRetryDelay = 10ms;
 
+// Zeros count as dirty data, and leave most of that budget to the writes.
+uint64_t get_max_dirty_zero_bytes(const EngineOptions& options) {
+  return options.max_dirty_bytes / 4;
+}
+
 std::vector<uint64_t> list_partial_blocks(const StoredTrim& trim) {
   std::vector<uint64_t> blocks;
   if (trim.head_size != 0) blocks.push_back(trim.blocks.begin - 1);
@@ -389,10 +394,9 @@ Task<bool> VolumeState::apply_trim(WriteEntries::iterator entry, StoredTrim next
 Task<Status> VolumeState::wait_for_zeroing_turn(TurnQueue::Ticket& ticket, RequestDeadline deadline) {
   if (!co_await wait_for_writes(ticket.changed, [&] { return ticket.has_turn(); }, deadline))
     co_return context_.make_wait_error("earlier zero writes");
-  // Zeros count as dirty data, and leave most of that budget to the writes.
   const TimePoint admission_time = get_time() + context_.timeouts.zero_admission_timeout;
   const auto is_admitted = [&] {
-    return services_.dirty_zero_bytes < context_.options.max_dirty_bytes / 4 || are_writes_blocked() ||
+    return services_.dirty_zero_bytes < get_max_dirty_zero_bytes(context_.options) || are_writes_blocked() ||
            get_time() >= admission_time;
   };
   while (!is_admitted() && co_await context_.scope.sleep_for(kBudgetPollInterval)) {
@@ -413,7 +417,12 @@ Task<> VolumeState::charge_dirty_zeros([[maybe_unused]] std::shared_ptr<VolumeSt
   };
   // A cancelled request never finishes, and a row may wait for an absent disk.
   const TimePoint deadline = context_.get_io_deadline();
+  bool is_expedited = false;
   while (is_dirty() && get_time() < deadline && co_await context_.scope.sleep_for(kBudgetPollInterval)) {
+    // Otherwise all zero writes together would get their budget once in each `destage_delay`.
+    if (request->is_finished() && services_.dirty_zero_bytes >= get_max_dirty_zero_bytes(context_.options) / 2 &&
+        !std::exchange(is_expedited, true))
+      lane_.expedite_destage();
   }
   services_.dirty_zero_bytes -= byte_count;
 }
