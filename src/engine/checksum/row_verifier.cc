@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/checksum/error_locator.h"
 #include "engine/checksum/replicated_row.h"
 
 namespace ecvol {
@@ -26,12 +27,7 @@ class RowVerifier {
   RowVerdict compute_verdict() {
     check_stored_blocks();
     std::optional<Codeword> first;
-    visit_subsets(usable_, layout_.data_count, [&](BitMask sources) {
-      Codeword codeword = decode_codeword(evidence_.blocks, sources, usable_);
-      const bool is_conclusive = add_candidates(codeword) || codeword.agreeing == usable_;
-      if (!first) first = std::move(codeword);
-      return !is_conclusive;
-    });
+    if (usable_.get_count() >= layout_.data_count) first = search_codewords();
     if (!checksums_.can_verify()) add_unchecked_stored_candidates();
     if (checksums_.check == RowCheck::kWriteVersion && checksums_.is_log_row && with_candidate_ != data_)
       add_replica_candidates();
@@ -88,7 +84,8 @@ class RowVerifier {
     }
   }
 
-  Codeword decode_codeword(const CodewordBuffers& inputs, BitMask sources, BitMask compared) const {
+  Codeword decode_codeword(const CodewordBuffers& inputs, BitMask sources, BitMask compared) {
+    ++verdict_.decoding_count;
     Codeword codeword{.blocks = inputs};
     const BitMask targets = layout_.get_all_members() - sources;
     codeword.decoded_blocks.reserve(targets.get_count());
@@ -100,6 +97,47 @@ class RowVerifier {
     }
     return codeword;
   }
+
+  // Adds the candidates of all codewords, and returns that of the lowest k usable blocks.
+  Codeword search_codewords() {
+    const BitMask verified = with_candidate_ & usable_;
+    const BitMask first_sources = usable_.take_lowest(layout_.data_count);
+    Codeword first = decode_codeword(evidence_.blocks, first_sources, usable_);
+    if (add_candidates(first) || first.agreeing == usable_) return first;
+    if (!checksums_.can_verify()) {
+      for (const BitMask sources : list_confirmed_sources(evidence_.blocks, {}, usable_, first))
+        add_candidates(decode_codeword(evidence_.blocks, sources, usable_));
+      return first;
+    }
+    visit_subsets(usable_, layout_.data_count, [&](BitMask sources) {
+      // Once every block has a value, the search can only reveal a collision of its hash. It ignores two in one row.
+      const bool needs_two_collisions = has_keyed_entries() && with_candidate_.contains_all(get_open_positions()) &&
+                                        (verified - sources).get_count() > 1;
+      return sources == first_sources || needs_two_collisions ||
+             !add_candidates(decode_codeword(evidence_.blocks, sources, usable_));
+    });
+    return first;
+  }
+
+  // The sources of each other codeword that agrees with all `fixed` blocks, and with more than k of those and the
+  // `choices`, in the order of visit_subsets(). `first` is decoded from `fixed` and the lowest of `choices`.
+  std::vector<BitMask> list_confirmed_sources(const CodewordBuffers& inputs, BitMask fixed, BitMask choices,
+                                              const Codeword& first) const {
+    const uint32_t chosen_count = layout_.data_count - fixed.get_count();
+    const BitMask first_sources = fixed | choices.take_lowest(chosen_count);
+    std::vector<BitMask> source_sets;
+    for (const BitMask errors :
+         list_error_patterns(code_, inputs, first_sources, choices - first_sources, first.blocks)) {
+      if ((errors & fixed).is_empty() && !(errors & first_sources).is_empty())
+        source_sets.push_back(fixed | (choices - errors).take_lowest(chosen_count));
+    }
+    std::ranges::sort(source_sets, [](BitMask left, BitMask right) {
+      return left != right && left.contains(*((left - right) | (right - left)).begin());
+    });
+    return source_sets;
+  }
+
+  bool has_keyed_entries() const { return checksums_.check == RowCheck::kEntries && !checksums_.is_unconverted; }
 
   // Returns whether no other codeword can add a candidate.
   bool add_candidates(const Codeword& codeword) {
@@ -119,8 +157,7 @@ class RowVerifier {
     }
     // A keyed hash confirms a block by itself. That recovers a lost block after a write to another one of its row.
     // A CRC does not: it is linear like the code, so a block that is decoded from stale ones can pass it.
-    const bool is_keyed = checksums_.check == RowCheck::kEntries && !checksums_.is_unconverted;
-    if (matching == decoded || is_keyed) add_candidates(codeword, matching);
+    if (matching == decoded || has_keyed_entries()) add_candidates(codeword, matching);
     return !checksums_.is_unconverted && matching == decoded && agreeing_count > layout_.data_count &&
            with_candidate_.contains_all(get_open_positions());
   }
@@ -178,13 +215,14 @@ class RowVerifier {
     CodewordBuffers inputs = evidence_.blocks;
     for (const uint32_t position : fixed) inputs[position] = values_[position];
     for (const uint32_t position : verdict_.placeholders) inputs[position] = Block::get_zero_block().data();
-    std::optional<Codeword> best;
-    visit_subsets(valid, chosen_count, [&](BitMask chosen) {
-      Codeword codeword = decode_codeword(inputs, fixed | verdict_.placeholders | chosen, valid);
-      if (!best || codeword.agreeing.get_count() > best->agreeing.get_count()) best = std::move(codeword);
-      return best->agreeing != valid;
-    });
-    return std::move(best).value();
+    const BitMask given = fixed | verdict_.placeholders;
+    Codeword best = decode_codeword(inputs, given | valid.take_lowest(chosen_count), valid);
+    if (chosen_count == 0 || best.agreeing == valid) return best;
+    for (const BitMask sources : list_confirmed_sources(inputs, given, valid, best)) {
+      Codeword codeword = decode_codeword(inputs, sources, valid);
+      if (codeword.agreeing.get_count() > best.agreeing.get_count()) best = std::move(codeword);
+    }
+    return best;
   }
 
   const Layout& layout_;

@@ -22,7 +22,8 @@ struct RowVerdict {
 
   // `codeword` is the stored one although some blocks stay unknown, so it validates the blocks that have returned.
   bool is_codeword_confirmed = false;
-  bool is_replicated = false;  // One block gives `codeword`, so no write takes evidence away.
+  bool is_replicated = false;   // One block gives `codeword`, so no write takes evidence away.
+  uint32_t decoding_count = 0;  // The cost of the verdict.
 };
 
 // Whether a block that passes its check is right even if it has a lost mark.
@@ -33,10 +34,10 @@ inline bool can_restore_lost_blocks(const RowChecksums& checksums) {
 // Whether more than k blocks are evidence for the codeword of `verdict`, in a row without entries.
 bool has_spare_block(const Layout& layout, const RowEvidence& evidence, const RowVerdict& verdict);
 
-// Decodes a codeword from each choice of k available blocks. A codeword passes if its data blocks match their entries,
-// and in a row without entries if more than k blocks agree with it or only k exist. The candidates of a data block are
-// its values in the passing codewords, and its stored value unless its entry rejects that. Nothing chooses between two
-// candidates, because a read-modify-write carries a wrong old block into every parity.
+// Considers the codeword of each choice of k available blocks. A codeword passes if its data blocks match their
+// entries, and in a row without entries if more than k blocks agree with it or only k exist. The candidates of a data
+// block are its values in the passing codewords, and its stored value unless its entry rejects that. Nothing chooses
+// between two candidates, because a read-modify-write carries a wrong old block into every parity.
 RowVerdict verify_row(const Layout& layout, const ErasureCode& code, const RowChecksums& checksums,
                       const RowEvidence& evidence);
 

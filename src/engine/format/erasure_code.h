@@ -27,6 +27,8 @@ class ErasureCode {
   // that start as zeros are the content of those positions once every source is added.
   void add_to_sums(size_t length, BitMask sources, uint32_t position, const uint8_t* data, BitMask targets,
                    const CodewordBuffers& sums) const;
+  // The matrix of compute_positions(): for each of `targets`, the factors of the `sources`.
+  std::vector<uint8_t> compute_coefficients(BitMask sources, BitMask targets) const;
 
  private:
   // One matrix, in the forms of both kernels.
@@ -36,7 +38,6 @@ class ErasureCode {
   };
 
   Tables& get_tables(BitMask sources, BitMask targets) const;
-  std::vector<uint8_t> compute_coefficients(BitMask sources, BitMask targets) const;
 
   uint32_t data_count_;
   uint32_t parity_count_;

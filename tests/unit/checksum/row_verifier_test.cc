@@ -47,5 +47,64 @@ TEST(RowVerifierTest, StaleBlocksOfATableRowNeitherHideNorForgeABlock) {
   }
 }
 
+// Decoding all 35,960 subsets of such a row takes seconds, on a thread that serves tenants.
+class WideRowTest : public testing::Test {
+ protected:
+  WideRowTest() {
+    for (const uint32_t position : layout_.get_all_members()) {
+      blocks_.push_back(make_random_block(position));
+      evidence_.blocks[position] = blocks_.back().data();
+    }
+    code_.compute_positions(kBlockSize, layout_.get_data_positions(), evidence_.blocks, layout_.get_parity_positions(),
+                            evidence_.blocks);
+  }
+
+  RowVerdict verify_corrupt_row(const RowChecksums& checksums, BitMask corrupt) {
+    RowEvidence evidence = evidence_;
+    for (const uint32_t position : corrupt)
+      evidence.blocks[position] = blocks_.emplace_back(make_random_block(blocks_.size())).data();
+    return verify_row(layout_, code_, checksums, evidence);
+  }
+
+  void check_repair(const RowVerdict& verdict, BitMask corrupt) const {
+    EXPECT_EQ(verdict.known.bits, layout_.get_data_positions().bits);
+    EXPECT_EQ((verdict.differing | verdict.corrupt).bits, corrupt.bits);
+    for (const uint32_t position : layout_.get_all_members())
+      EXPECT_EQ(std::memcmp(verdict.codeword[position], blocks_[position].data(), kBlockSize), 0) << position;
+  }
+
+  const Layout layout_ = make_layout(28, 4, kGiB);
+  const ErasureCode code_{layout_.data_count, layout_.parity_count};
+  RowBlocks blocks_;
+  RowEvidence evidence_{.available = layout_.get_all_members()};
+};
+
+TEST_F(WideRowTest, WrongBlocksOfAnUnusedRowNeedNoSearch) {
+  for (const BitMask corrupt : {BitMask{1}, {1U << 31}, {0b110}, {1U << 28 | 1U << 9}, {1U << 30 | 0b1001}}) {
+    SCOPED_TRACE(testing::Message() << "corrupt=" << corrupt.bits);
+    const RowVerdict verdict = verify_corrupt_row({.check = RowCheck::kUnused}, corrupt);
+    check_repair(verdict, corrupt);
+    EXPECT_LE(verdict.decoding_count, 3);
+  }
+}
+
+TEST_F(WideRowTest, UndecidableRowWithoutEntriesNeedsNoSearch) {
+  for (const auto& [check, corrupt] : {std::pair(RowCheck::kUnused, BitMask{0b1111}), {RowCheck::kParity, {0b11110}}}) {
+    const RowVerdict verdict = verify_corrupt_row({.check = check}, corrupt);
+    EXPECT_TRUE(verdict.known.is_empty());
+    EXPECT_LE(verdict.decoding_count, 3);
+  }
+}
+
+TEST_F(WideRowTest, WrongParitiesOfARowWithEntriesNeedAShortSearch) {
+  const KeyedHash hash(make_random_block(99).get_bytes().first(kHashSecretSize));
+  RowChecksums checksums{.check = RowCheck::kEntries, .layout = &layout_, .hash = &hash};
+  for (const uint32_t position : layout_.get_data_positions())
+    checksums.entries[position] = compute_entry(hash, layout_.get_address({0, position}), blocks_[position].data());
+  const RowVerdict verdict = verify_corrupt_row(checksums, layout_.get_parity_positions());
+  check_repair(verdict, layout_.get_parity_positions());
+  EXPECT_LE(verdict.decoding_count, 1 + layout_.data_count * layout_.parity_count);
+}
+
 }  // namespace
 }  // namespace ecvol
