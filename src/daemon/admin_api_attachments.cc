@@ -1,4 +1,5 @@
 // The admin operations on attachments.
+#include "admin/backup_job.h"
 #include "daemon/admin_api.h"
 #include "daemon/attachment_operations.h"
 
@@ -37,7 +38,11 @@ Status AdminApi::authorize_host(const AdminCaller& caller, RequestArguments argu
   if (!policy->identities.contains(caller.name)) return {};
   // A request without a name selects a host's attachments, which any volume may have.
   const auto name = arguments.read_value<std::string>("name", "");
-  const Result<std::vector<VolumeInfo>> volumes = run_task({"", Json::object(), ""}, controller_.list_volumes());
+  const auto may_be_selected = [name, id = get_volume_id(name)](const VolumeView& volume) {
+    return name.empty() || volume.name == name || volume.id == id;
+  };
+  const Result<std::vector<VolumeInfo>> volumes =
+      run_task({"", Json::object(), ""}, controller_.list_volumes(may_be_selected));
   ECVOL_RETURN_IF_ERROR(volumes.status());
   for (const VolumeInfo& volume : *volumes) {
     if (!name.empty() && name != volume.name && name != volume.identity) continue;

@@ -25,10 +25,8 @@ Task<Result<std::vector<VolumeInfo>>> list_volumes_by_id(Controller& controller,
       co_return make_error(ErrorCode::kInvalidArgument, "argument 'volume_ids' has '{:.64}'", std::string(text));
     ids.insert(id);
   }
-  Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
-  if (volumes.ok())
-    std::erase_if(*volumes, [&](const VolumeInfo& volume) { return !ids.contains(get_volume_id(volume.identity)); });
-  co_return volumes;
+  const VolumeFilter is_selected = [&](const VolumeView& volume) { return ids.contains(volume.id); };
+  co_return co_await controller.list_volumes(is_selected);
 }
 
 Task<Status> create_job_snapshots(Controller& controller, std::string name, std::string id_list, uint32_t creator) {

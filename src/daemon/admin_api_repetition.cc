@@ -42,10 +42,12 @@ Status check_request_id(const std::string& operation, RequestArguments& argument
 
 Result<std::optional<Json>> AdminApi::answer_recorded_request(const std::string& operation,
                                                               RequestArguments& arguments) {
-  Result<std::vector<VolumeInfo>> volumes = run_task({"", Json::object(), ""}, controller_.list_volumes());
+  const auto has_record = [request_hash = hash_request(arguments)](const VolumeView& volume) {
+    return has_request(volume.attributes, request_hash);
+  };
+  const Result<std::vector<VolumeInfo>> volumes =
+      run_task({"", Json::object(), ""}, controller_.list_volumes(has_record));
   ECVOL_RETURN_IF_ERROR(volumes.status());
-  const std::string request_hash = hash_request(arguments);
-  std::erase_if(*volumes, [&](const VolumeInfo& volume) { return !has_request(volume.attributes, request_hash); });
   if (volumes->empty()) return std::optional<Json>();
   Json reply = {{"is_successful", true}};
   if (operation == "snapshot/create") reply = describe_snapshots(*volumes, arguments.read_value<std::string>("name"));

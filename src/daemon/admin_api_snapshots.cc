@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "admin/backup_job.h"
 #include "base/mix_bits.h"
 #include "daemon/admin_api.h"
 
@@ -48,9 +49,14 @@ Task<Result<std::vector<std::string>>> find_group(Controller& controller, Snapsh
 }
 
 Task<Result<std::vector<VolumeInfo>>> list_selected_volumes(Controller& controller, std::vector<std::string> names) {
-  Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
-  if (!volumes.ok() || names.empty()) co_return volumes;
   const std::set<std::string> selected(names.begin(), names.end());
+  std::set<uint32_t> ids;
+  for (const std::string& name : names) ids.insert(get_volume_id(name));
+  const VolumeFilter may_be_selected = [&](const VolumeView& volume) {
+    return ids.contains(volume.id) || selected.contains(volume.name);
+  };
+  Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes(may_be_selected);
+  if (!volumes.ok()) co_return volumes;
   std::erase_if(*volumes, [&](const VolumeInfo& volume) {
     return !selected.contains(volume.name) && !selected.contains(volume.identity);
   });

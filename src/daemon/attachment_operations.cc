@@ -130,7 +130,11 @@ Task<Result<AttachmentEntries>> reclaim_volume(ExportProvider& provider, NbdClie
 
 // The identity of the volume that `guest` uses as `name`. Empty if this set does not know it.
 Task<Result<std::string>> find_guest_volume(Controller& controller, std::string name, std::string guest) {
-  const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes();
+  const VolumeFilter may_matter = [&](const VolumeView& volume) {
+    return volume.name == name || volume.has_retired_name_holders ||
+           std::ranges::count(volume.attachments, guest, &Attachment::guest) != 0;
+  };
+  const Result<std::vector<VolumeInfo>> volumes = co_await controller.list_volumes(may_matter);
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
   const VolumeInfo* const volume = find_inherited_volume(*volumes, name, guest);
   co_return volume == nullptr ? "" : volume->identity;
@@ -196,7 +200,10 @@ Task<Result<AttachmentEntries>> find_volume(ExportProvider& provider, NbdClientI
 
 Task<Result<AttachmentEntries>> list_host_entries(ExportProvider& provider, NbdClientInfo client,
                                                   nbd::HostIdentity host) {
-  const Result<std::vector<VolumeInfo>> volumes = co_await provider.get_controller().list_volumes();
+  const VolumeFilter has_host = [&](const VolumeView& volume) {
+    return std::ranges::any_of(volume.attachments, [&](const Attachment& entry) { return is_of_host(entry, host); });
+  };
+  const Result<std::vector<VolumeInfo>> volumes = co_await provider.get_controller().list_volumes(has_host);
   ECVOL_CO_RETURN_IF_ERROR(volumes.status());
   const std::shared_ptr<const AccessPolicy> policy = provider.get_policy();
   AttachmentEntries entries;

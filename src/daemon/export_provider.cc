@@ -144,14 +144,10 @@ Task<Result<std::shared_ptr<NbdExport>>> ExportProvider::grant_access(NbdOpenReq
 
 Task<Result<std::vector<std::string>>> ExportProvider::list_exports(NbdClientInfo client) {
   ECVOL_CO_RETURN_IF_ERROR(admit_client(client));
-  Result<std::vector<VolumeInfo>> volumes = co_await services_.controller.list_volumes();
-  ECVOL_CO_RETURN_IF_ERROR(volumes.status());
-  const std::shared_ptr<const AccessPolicy> policy = get_policy();
-  std::vector<std::string> names;
-  for (VolumeInfo& volume : *volumes) {
-    if (policy->authorize_client(client, volume.name, volume.attributes).ok()) names.push_back(std::move(volume.name));
-  }
-  co_return names;
+  const VolumeFilter is_authorized = [&client, policy = get_policy()](const VolumeView& volume) {
+    return policy->authorize_client(client, volume.name, volume.attributes).ok();
+  };
+  co_return co_await services_.controller.list_volume_names(is_authorized);
 }
 
 Task<Result<std::vector<std::string>>> ExportProvider::list_bitmaps(NbdOpenRequest request) {

@@ -189,7 +189,7 @@ class NbdServer::Implementation {
                                           max_connection_count_.load()));
       co_return;
     }
-    if (Result<nbd::Session> session = co_await negotiate(*connection, client); session.ok()) {
+    if (Result<nbd::Session> session = co_await negotiate(serial, *connection, client); session.ok()) {
       co_await transmit(*connection, *session);
     } else {
       get_connection_log()->debug("the NBD handshake of {} ended: {}", client.peer_address,
@@ -206,20 +206,21 @@ class NbdServer::Implementation {
   bool register_connection(uint64_t serial, const std::shared_ptr<Connection>& connection) {
     const std::lock_guard lock(mutex_);
     if (connections_.size() >= max_connection_count_) {
-      const auto oldest = std::ranges::find_if(connections_, [](const auto& entry) {
-        return !entry.second->info && entry.second->stop_mode.load() == StopMode::kNone;
-      });
-      if (oldest == connections_.end()) return false;
+      const auto oldest = std::ranges::find_if(
+          handshakes_, [](const auto& entry) { return entry.second->stop_mode.load() == StopMode::kNone; });
+      if (oldest == handshakes_.end()) return false;
       oldest->second->stop_mode.store(StopMode::kClose);
       oldest->second->post_notification();
+      handshakes_.erase(oldest);
     }
     update_suspension(*connection);
     connection->loop.store(&handshake_loop_);
     connections_.emplace(serial, connection);
+    handshakes_.emplace(serial, connection.get());
     return true;
   }
 
-  Task<Result<nbd::Session>> negotiate(Connection& connection, NbdClientInfo client) {
+  Task<Result<nbd::Session>> negotiate(uint64_t serial, Connection& connection, NbdClientInfo client) {
     Result<nbd::Session> session;
     if (const Status status = connection.channel.attach(); status.ok()) {
       session = co_await nbd::negotiate_session(connection.channel, std::move(client),
@@ -230,6 +231,7 @@ class NbdServer::Implementation {
     } else {
       session = status;
     }
+    handshakes_.erase(serial);
     connection.loop.store(nullptr);
     connection.channel.detach();
     co_return session;
@@ -272,6 +274,7 @@ class NbdServer::Implementation {
   std::list<Acceptor> acceptors_;
   bool is_draining_ = false;
   uint64_t next_serial_ = 0;
+  absl::btree_map<uint64_t, Connection*> handshakes_;  // The unfinished ones, by serial.
 
   mutable std::mutex mutex_;
   bool is_suspended_ = false;

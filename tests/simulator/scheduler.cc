@@ -120,13 +120,13 @@ bool Scheduler::run_until(const std::function<bool()>& predicate, Duration timeo
   const TimePoint deadline = time_ + timeout;
   while (!predicate()) {
     if (heap_.empty() || heap_.front().time > deadline) {
-      time_ = deadline;
+      time_ = std::max(time_, deadline);
       return false;
     }
     std::pop_heap(heap_.begin(), heap_.end());
     const Entry entry = heap_.back();
     heap_.pop_back();
-    time_ = entry.time;
+    time_ = std::max(time_, entry.time);
     event_hash_ = mix_bits(event_hash_ + time_.time_since_epoch().count());
     Callback callback = std::move(callbacks_[entry.callback_index]);
     free_callback_indexes_.push_back(entry.callback_index);

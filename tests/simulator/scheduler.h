@@ -88,6 +88,8 @@ class Scheduler {
   // Returns false if `predicate`, which is tested after every event, is still false after `timeout`.
   bool run_until(const std::function<bool()>& predicate, Duration timeout);
   void run_for(Duration duration);
+  // The running callback takes `duration`, and the events that become due meanwhile run late.
+  void spend_time(Duration duration) { time_ += duration; }
   template <typename T>
   T run_task(Task<T> task, Duration timeout = 600s) {
     bool is_finished = false;

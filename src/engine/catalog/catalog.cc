@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kCloseGrace = 500ms;
 // Bytes per member. Nobody serves during a drain, so it leaves more zeroing than this to the next controller.
 constexpr uint64_t kMaxDrainedZeroSize = kGiB;
+// Each update encodes a block of the volume table, on the thread that renews the lease.
+constexpr size_t kMaxUpdateBatchCount = 256;
 
 class VolumeHandle final : public Volume {
  public:
@@ -150,11 +152,17 @@ void Catalog::update_free_bytes() {
 }
 
 void Catalog::update_totals() {
-  for (auto& [id, entry] : entries_) grant_growth_reservation(entry);
-  update_free_bytes();
   totals_.volume_count = volume_ids_.size();
   count_clones();
   count_snapshots();
+  update_space_totals();
+}
+
+void Catalog::update_space_totals() {
+  if (totals_.unprotected_volume_count != 0) {
+    for (auto& [id, entry] : entries_) grant_growth_reservation(entry);
+  }
+  update_free_bytes();
   changed_.notify_all();
 }
 
@@ -199,11 +207,30 @@ VolumeInfo Catalog::describe_entry(const Entry& entry) const {
           .rollback_name = volume.snapshots.find_available_name(volume.rollback.snapshot_id)};
 }
 
-std::vector<VolumeInfo> Catalog::list_volumes() const {
+std::vector<const Catalog::Entry*> Catalog::select_entries(const VolumeFilter& filter) const {
+  absl::flat_hash_set<uint32_t> renamed_ids;
+  for (const FormerNameHolder& holder : store_.get_former_name_holders()) renamed_ids.insert(holder.volume_id);
+  std::vector<const Entry*> selected_entries;
+  for (const auto& [name, id] : volume_ids_) {
+    const Entry& entry = entries_.at(id);
+    if (!filter || filter({id, name, entry.volume.attributes, entry.volume.attachments, renamed_ids.contains(id)}))
+      selected_entries.push_back(&entry);
+  }
+  return selected_entries;
+}
+
+std::vector<VolumeInfo> Catalog::list_volumes(const VolumeFilter& filter) const {
+  const std::vector<const Entry*> selected_entries = select_entries(filter);
   std::vector<VolumeInfo> volumes;
-  volumes.reserve(volume_ids_.size());
-  for (const auto& [name, id] : volume_ids_) volumes.push_back(describe_entry(entries_.at(id)));
+  volumes.reserve(selected_entries.size());
+  for (const Entry* entry : selected_entries) volumes.push_back(describe_entry(*entry));
   return volumes;
+}
+
+std::vector<std::string> Catalog::list_volume_names(const VolumeFilter& filter) const {
+  std::vector<std::string> names;
+  for (const Entry* entry : select_entries(filter)) names.push_back(entry->volume.name);
+  return names;
 }
 
 std::vector<std::string> Catalog::list_former_name_holders(const std::string& name) const {
@@ -265,17 +292,17 @@ Status Catalog::check_space(uint64_t extent_count, uint64_t size, size_t volume_
                         : "; snapshots take or reserve " + format_size(totals_.snapshot_space_bytes));
 }
 
-Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline) {
+Task<Status> Catalog::apply_change(Task<> change, TimePoint deadline, bool changes_only_attributes) {
   const auto is_finished = std::make_shared<bool>(false);
-  context_.scope.get_tasks().spawn(report_completion(std::move(change), is_finished));
+  context_.scope.get_tasks().spawn(report_completion(std::move(change), is_finished, changes_only_attributes));
   if (co_await array_.sessions.wait_for_command(changed_, [&] { return *is_finished; }, deadline)) co_return Status{};
   co_return context_.make_wait_error("the journal; the change may still take effect");
 }
 
-Task<> Catalog::report_completion(Task<> change, std::shared_ptr<bool> is_finished) {
+Task<> Catalog::report_completion(Task<> change, std::shared_ptr<bool> is_finished, bool changes_only_attributes) {
   co_await change;
   *is_finished = true;
-  update_totals();
+  changes_only_attributes ? update_space_totals() : update_totals();
 }
 
 Task<> Catalog::run_exclusively(Task<> commit) {
@@ -418,33 +445,40 @@ Task<Status> Catalog::update_volume_attributes(std::string name, AttributeEditor
   const auto update =
       std::make_shared<AttributeUpdate>(AttributeUpdate{.name = std::move(name), .editor = std::move(editor)});
   queued_updates_.push_back(update);
-  co_await array_.sessions.wait_for_command(changed_, [&] { return update->result || !is_changing_; }, deadline);
   Status status;
-  if (!update->result) status = co_await wait_for_pending_change(update->name, deadline);
-  if (!update->result && status.ok())
-    status = co_await apply_change(run_exclusively(commit_attribute_updates()), deadline);
+  while (!update->result && status.ok()) {
+    co_await array_.sessions.wait_for_command(changed_, [&] { return update->result || !is_changing_; }, deadline);
+    if (!update->result) status = co_await wait_for_pending_change(update->name, deadline);
+    if (!update->result && status.ok())
+      status = co_await apply_change(run_exclusively(commit_attribute_updates()), deadline,
+                                     /*changes_only_attributes=*/true);
+  }
   // The editor must not run after its caller has returned.
-  std::erase(queued_updates_, update);
+  if (!update->result) std::erase(queued_updates_, update);
   co_return update->result.value_or(status);
 }
 
 Task<> Catalog::commit_attribute_updates() {
-  const std::vector<std::shared_ptr<AttributeUpdate>> updates = std::exchange(queued_updates_, {});
+  const auto batch_end = queued_updates_.begin() + std::min(queued_updates_.size(), kMaxUpdateBatchCount);
+  const std::vector<std::shared_ptr<AttributeUpdate>> updates(queued_updates_.begin(), batch_end);
+  queued_updates_.erase(queued_updates_.begin(), batch_end);
   std::vector<Task<Status>> stores;
   stores.reserve(updates.size());
-  for (const std::shared_ptr<AttributeUpdate>& update : updates) stores.push_back(store_attributes(*update));
+  std::vector<uint32_t> changed_ids;
+  for (const std::shared_ptr<AttributeUpdate>& update : updates)
+    stores.push_back(store_attributes(*update, changed_ids));
   const std::vector<Status> results = co_await run_all(std::move(stores));
   // An update that changed nothing may rely on an earlier one of the batch.
   const auto abort_status = std::ranges::find_if(results, absl::IsAborted);
   for (size_t index = 0; index < updates.size(); ++index)
     updates[index]->result = abort_status == results.end() ? results[index] : *abort_status;
   if (abort_status != results.end()) co_return;
-  for (auto& [id, entry] : entries_) {
-    if (entry.next_volume) finish_entry_change(entry);
+  for (const uint32_t id : changed_ids) {
+    if (Entry& entry = entries_.at(id); entry.next_volume) finish_entry_change(entry);
   }
 }
 
-Task<Status> Catalog::store_attributes(const AttributeUpdate& update) {
+Task<Status> Catalog::store_attributes(const AttributeUpdate& update, std::vector<uint32_t>& changed_ids) {
   const Result<Entry*> entry = find_entry(update.name);
   if (!entry.ok()) co_return entry.status();
   VolumeEntry volume = (*entry)->next_volume.value_or((*entry)->volume);
@@ -474,6 +508,7 @@ Task<Status> Catalog::store_attributes(const AttributeUpdate& update) {
   ECVOL_CO_RETURN_IF_ERROR(check_entry_change(volume));
   store_.set_former_name_holders(std::move(holders));
   start_entry_change(volume);
+  changed_ids.push_back(volume.id);
   const bool is_committed = co_await store_.store_volume(std::move(volume));
   co_return is_committed ? Status() : absl::AbortedError("the controller is no longer active");
 }

@@ -62,7 +62,8 @@ class Catalog {
   // `name` is the name or the identity of an existing volume.
   // `owner` keeps the catalog alive as long as the handle exists.
   Result<std::shared_ptr<Volume>> open_volume(const std::string& name, std::shared_ptr<void> owner);
-  std::vector<VolumeInfo> list_volumes() const;
+  std::vector<VolumeInfo> list_volumes(const VolumeFilter& filter) const;
+  std::vector<std::string> list_volume_names(const VolumeFilter& filter) const;
   Result<VolumeInfo> get_volume_info(const std::string& name);
   std::vector<std::string> list_former_name_holders(const std::string& name) const;
   Task<Status> create_volume(std::string name, uint64_t size, VolumeAttributes attributes,
@@ -149,10 +150,14 @@ class Catalog {
     return identity_prefix_ + std::to_string(uint64_t{volume.nonce} << 32 | volume.id);
   }
   VolumeInfo describe_entry(const Entry& entry) const;
+  // In the order of their names. `filter` may be null.
+  std::vector<const Entry*> select_entries(const VolumeFilter& filter) const;
   Result<Entry*> find_entry(const std::string& name);
   uint64_t count_extents(uint64_t size) const { return divide_rounding_up(size, layout_.get_extent_size()); }
   // Visits every volume.
   void update_totals();
+  // The part of update_totals() that a change of attributes needs. It visits the volumes only if one is unprotected.
+  void update_space_totals();
   void update_free_bytes();
   // Waits for the earlier change, and briefly for freed extents if `extent_count` needs them.
   Task<Status> wait_for_change(std::string name, uint64_t extent_count, TimePoint deadline);
@@ -167,8 +172,8 @@ class Catalog {
   // `extent_count` is for all `volume_count` volumes, and `size` for each.
   Status check_space(uint64_t extent_count, uint64_t size, size_t volume_count = 1) const;
   // The change continues after a timeout, because a submitted record is never abandoned.
-  Task<Status> apply_change(Task<> change, TimePoint deadline);
-  Task<> report_completion(Task<> change, std::shared_ptr<bool> is_finished);
+  Task<Status> apply_change(Task<> change, TimePoint deadline, bool changes_only_attributes = false);
+  Task<> report_completion(Task<> change, std::shared_ptr<bool> is_finished, bool changes_only_attributes);
   // No other change of the volume table starts during `commit`, which therefore waits for no volume's writes.
   Task<> run_exclusively(Task<> commit);
   // Adds a copy of `prototype` for each of `names`, all in one change. It follows wait_for_change() at once.
@@ -179,9 +184,9 @@ class Catalog {
   Status check_entry_size(const VolumeEntry& volume) const;
   // The same for an existing volume, and for the space of its snapshots beside `added_extent_count` others.
   Status check_entry_change(const VolumeEntry& volume, uint64_t added_extent_count = 0) const;
-  // Commits all queued updates as one change, because hundreds of clients may connect or begin to write at once.
+  // Commits the first queued updates as one change, because hundreds of clients may connect or begin to write at once.
   Task<> commit_attribute_updates();
-  Task<Status> store_attributes(const AttributeUpdate& update);
+  Task<Status> store_attributes(const AttributeUpdate& update, std::vector<uint32_t>& changed_ids);
   void retire_name(VolumeEntry& volume);
   Task<> commit_volume(VolumeEntry volume);
   Task<> run_deletion(Entry entry);

@@ -237,10 +237,10 @@ Task<> Catalog::free_extents(std::vector<uint32_t> extents, std::shared_ptr<Volu
   retired_volumes_.erase(reference);
 }
 
-// A volume loses its name when its deletion starts.
+// A volume loses its name when its deletion starts, and that name is not reused while the volume has an entry.
 bool Catalog::is_deleted(const VolumeState& volume) const {
-  return std::ranges::none_of(volume_ids_,
-                              [&](const auto& name) { return entries_.at(name.second).state.get() == &volume; });
+  const auto entry = entries_.find(volume.get_id());
+  return entry == entries_.end() || !volume_ids_.contains(entry->second.volume.name);
 }
 
 Task<bool> Catalog::start_zeroing(std::vector<uint32_t> extents, bool erases_journal) {

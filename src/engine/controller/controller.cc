@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/time_slicer.h"
 #include "engine/controller/active_set.h"
 #include "engine/controller/status_report.h"
 
@@ -163,6 +164,9 @@ class Controller::Implementation {
     const std::shared_ptr<ActiveSet> active = active_;
     const auto scope_entry = active->get_context().scope.get_tasks().enter();
     if (requirement == Requirement::kLease) ECVOL_CO_RETURN_IF_ERROR(co_await active->wait_for_lease(deadline));
+    // This follows the waits above, at whose end all waiting operations resume together.
+    co_await time_slicer_.wait_for_turn();
+    if (active->get_context().scope.is_stopped()) co_return absl::AbortedError("the controller is no longer active");
     auto result = co_await operation(active);
     if (!Catalog::is_survey_refusal(result) || !co_await active->get_catalog().wait_for_surveys()) co_return result;
     co_return co_await operation(active);
@@ -362,6 +366,7 @@ class Controller::Implementation {
   std::atomic<bool> has_handed_over_ = false;
   Notifier changed_;
   TaskGroup tasks_;
+  TimeSlicer time_slicer_{tasks_};  // Clients' and operators' operations share the thread that renews the lease.
 };
 
 namespace {
@@ -462,9 +467,15 @@ Task<Result<std::shared_ptr<Volume>>> Controller::open_volume(std::string name) 
   });
 }
 
-Task<Result<std::vector<VolumeInfo>>> Controller::list_volumes() {
-  return implementation_->run_operation(Implementation::Requirement::kLease, [](const ActivePointer& active) {
-    return make_ready_task<std::vector<VolumeInfo>>(active->get_catalog().list_volumes());
+Task<Result<std::vector<VolumeInfo>>> Controller::list_volumes(VolumeFilter filter) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [filter](const ActivePointer& active) {
+    return make_ready_task<std::vector<VolumeInfo>>(active->get_catalog().list_volumes(filter));
+  });
+}
+
+Task<Result<std::vector<std::string>>> Controller::list_volume_names(VolumeFilter filter) {
+  return implementation_->run_operation(Implementation::Requirement::kLease, [filter](const ActivePointer& active) {
+    return make_ready_task<std::vector<std::string>>(active->get_catalog().list_volume_names(filter));
   });
 }
 

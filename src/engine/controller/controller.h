@@ -64,7 +64,9 @@ class Controller {
   // An existing volume is addressed by its name or by its identity.
   // Waits up to the I/O timeout while the controller starts or recovers.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name);
-  Task<Result<std::vector<VolumeInfo>>> list_volumes();
+  // In the order of their names. `filter` is null, or is called on the control thread for each volume.
+  Task<Result<std::vector<VolumeInfo>>> list_volumes(VolumeFilter filter = nullptr);
+  Task<Result<std::vector<std::string>>> list_volume_names(VolumeFilter filter);
   Task<Result<VolumeInfo>> get_volume_info(std::string name);
   // For a name that no volume has (V6). The result is kAnyNameHolder if the catalog has lost the list.
   Task<Result<std::vector<std::string>>> list_former_name_holders(std::string name);

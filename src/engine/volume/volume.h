@@ -46,6 +46,16 @@ struct VolumeInfo {
   std::string rollback_name;               // The snapshot of an unfinished rollback, during which the volume is closed.
 };
 
+// What a filter sees of a volume. Unlike a VolumeInfo, it costs no allocation.
+struct VolumeView {
+  uint32_t id = 0;  // The low bits of the number in its identity.
+  const std::string& name;
+  const VolumeAttributes& attributes;
+  const AttachmentList& attachments;
+  bool has_retired_name_holders = false;
+};
+using VolumeFilter = std::function<bool(const VolumeView&)>;
+
 // Changes the `attributes` or the `attachments` of its argument or removes holders from its two lists, or returns the
 // reason to leave them.
 using AttributeEditor = std::function<Status(VolumeInfo&)>;

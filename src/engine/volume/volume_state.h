@@ -80,6 +80,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
               uint32_t id, uint64_t size);
   // Any thread.
   Executor& get_executor() const { return lane_.get_executor(); }
+  uint32_t get_id() const { return id_; }
   const Lane& get_lane() const { return lane_; }
   uint64_t get_size() const { return size_.load(); }
   // Tenants' writes fail from now on. None is in progress.
