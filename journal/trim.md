@@ -60,3 +60,22 @@ The simulated test has 32 volumes with two trims each, a destage that takes seve
 | One trim for each lane at a time, which waits up to a sixteenth of the timeout while a third of the dirty budget is in use | 310 ms: the limit expired before one trim was destaged, so trims filled the budget |
 | Count the zeros that are not destaged, and admit below a quarter of the budget or near the request's deadline | 299 ms: a request that had queued for long was always near its deadline |
 | The same, but admit early only if no write at all has committed for a quarter of the timeout | Below the test's bound of 225 ms |
+
+## The rate of all trims
+
+300 volumes of a 10+2 set with 40,000 requests/s each got one trim of 128 MiB that covers no extent. The disk servers had the `nvme` profile, and everything ran on 12 CPUs of a shared machine.
+
+| | The trims | The tenants' slowest request |
+|---|---|---|
+| Before | 19.0 to 33.3 s | 68 ms |
+| Now | Up to 8.1 s, with a median of 7.3 s | 31 ms |
+
+| Option | Assessment |
+|---|---|
+| Reply when the catalog has committed the trim | A volume stores one trim, so the guest's next one would wait just as long. |
+| Serve the trims in arrival order | It halves the mean, and leaves the maximum. |
+| Skip blocks whose checksum entry is 0 | Not built. It helps only ranges that are zero already, and a trim would no longer heal unreadable rows that nobody has noticed. |
+| A larger budget for zeros | It takes the budget from writes, and makes the pacer see a destage that is behind. |
+| **Destage the zeros at once** | The destage delay exists so that writes to a row merge, and a large trim has whole rows already. |
+
+What remains is the work for each block in the cache, the overlay and the checksum log. With a load average above 110 on the machine's 32 CPUs, which also starved the tenants, the last trim took 41 and 71 s, and over 135 s before.

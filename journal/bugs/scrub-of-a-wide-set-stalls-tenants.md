@@ -1,11 +1,19 @@
-# In a wide set such as 28+4, the scrub of a corrupt disk delays requests by up to 30 s
+# In a wide set such as 28+4, the scrub of a corrupt disk delayed requests by up to 30 s
 
-**Found by** an independent test by a model, on cd0e5467.
+**Found** by an independent test by a model, on cd0e5467.
 
-**Symptom.** One disk of a 28+4 set had wrong bytes in unused rows of the checksum table. A scrub delayed requests by 12 to 31 s, beyond systemd's watchdog. In a later run, reads took up to 5.6 s and the scrub had not ended after 60 s.
+**How it showed.** One disk of a 28+4 set had wrong bytes in unused rows of the checksum table. A scrub delayed requests by 12 to 31 s, beyond systemd's watchdog, and had not ended after 60 s.
 
-**Cause.** No checksum points to the wrong block of such a row, so `RowVerifier` decodes all 35,960 subsets of 28 blocks, on a foreground thread.
+**Cause.** No checksum points to the wrong block of such a row, so `RowVerifier` decoded up to 35,960 subsets of 28 blocks, on a foreground thread.
 
-**Open.** No fix has been tried. The search could end at a codeword that all but one of the blocks agree with, if that is provably the only one.
+**Fix.** Only codewords that more than k blocks agree with count in such a row, and `list_error_patterns` finds exactly those from the syndrome. The verdicts are the same, with at most three decodings for independent errors.
+Another order of the subsets would have fixed one corrupt disk, but two need a proof that no second codeword exists.
 
-**Test.** None: the fault is CPU time, which the simulator does not model.
+A row with keyed entries and p wrong parities had the same search. Once each of its data blocks has a value that passes, the search can only reveal a hash collision. It now assumes at most one in a row, and decodes 113 subsets.
+
+The same scrub ends within 10 s, and no request takes 0.1 s. Before the fix, that run's slowest request took 28 s.
+
+**Open.** The search remains where a codeword that only k blocks agree with can matter. One case is a row with a wrong parity whose CRCs of format version 2 are not converted yet, because a stale block passes its CRC.
+The other is a row with an unknown data block, which needs more than p faults. The syndrome would make each subset cheaper by an estimated factor of 60, which still leaves seconds for a window, so that was not built.
+
+**Tests.** `WideRowTest.*`, `ErrorLocatorTest.FindsThePatternsThatDecodingEverySubsetFinds`. The expected failure is `WideRowTest.WrongParityOfAnUnconvertedRowNeedsAShortSearch`.

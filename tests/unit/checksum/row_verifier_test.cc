@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/checksum/replicated_row.h"
+#include "unit/base/known_bug.h"
 #include "unit/format/example_set.h"
 
 namespace ecvol {
@@ -66,6 +67,13 @@ class WideRowTest : public testing::Test {
     return verify_row(layout_, code_, checksums, evidence);
   }
 
+  RowChecksums compute_checksums() const {
+    RowChecksums checksums{.check = RowCheck::kEntries, .layout = &layout_, .hash = &hash_};
+    for (const uint32_t position : layout_.get_data_positions())
+      checksums.entries[position] = compute_entry(hash_, layout_.get_address({0, position}), blocks_[position].data());
+    return checksums;
+  }
+
   void check_repair(const RowVerdict& verdict, BitMask corrupt) const {
     EXPECT_EQ(verdict.known.bits, layout_.get_data_positions().bits);
     EXPECT_EQ((verdict.differing | verdict.corrupt).bits, corrupt.bits);
@@ -75,6 +83,7 @@ class WideRowTest : public testing::Test {
 
   const Layout layout_ = make_layout(28, 4, kGiB);
   const ErasureCode code_{layout_.data_count, layout_.parity_count};
+  const KeyedHash hash_{make_random_block(99).get_bytes().first(kHashSecretSize)};
   RowBlocks blocks_;
   RowEvidence evidence_{.available = layout_.get_all_members()};
 };
@@ -97,13 +106,20 @@ TEST_F(WideRowTest, UndecidableRowWithoutEntriesNeedsNoSearch) {
 }
 
 TEST_F(WideRowTest, WrongParitiesOfARowWithEntriesNeedAShortSearch) {
-  const KeyedHash hash(make_random_block(99).get_bytes().first(kHashSecretSize));
-  RowChecksums checksums{.check = RowCheck::kEntries, .layout = &layout_, .hash = &hash};
-  for (const uint32_t position : layout_.get_data_positions())
-    checksums.entries[position] = compute_entry(hash, layout_.get_address({0, position}), blocks_[position].data());
-  const RowVerdict verdict = verify_corrupt_row(checksums, layout_.get_parity_positions());
+  const RowVerdict verdict = verify_corrupt_row(compute_checksums(), layout_.get_parity_positions());
   check_repair(verdict, layout_.get_parity_positions());
   EXPECT_LE(verdict.decoding_count, 1 + layout_.data_count * layout_.parity_count);
+}
+
+// journal/bugs/scrub-of-a-wide-set-stalls-tenants.md. The absent block shortens the search to 4,495 subsets.
+TEST_F(WideRowTest, WrongParityOfAnUnconvertedRowNeedsAShortSearch) {
+  expect_known_bug("decoding_count", [this] {
+    RowChecksums checksums = compute_checksums();
+    checksums.is_unconverted = true;
+    evidence_.available.erase(31);
+    const RowVerdict verdict = verify_corrupt_row(checksums, BitMask::make_single(28));
+    EXPECT_LE(verdict.decoding_count, 1 + layout_.data_count * layout_.parity_count);
+  });
 }
 
 }  // namespace
