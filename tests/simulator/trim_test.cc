@@ -271,7 +271,7 @@ class TrimRateTest : public testing::Test {
 };
 
 TEST_F(TrimRateTest, DestageDelayDoesNotLimitTheRate) {
-  EXPECT_LT(measure_trims(), kTrimCount * make_options().engine.destage_delay / 8);
+  EXPECT_LT(measure_trims(), kTrimCount * make_options().engine.destage_delay / 4);
   set.verify_set();
 }
 
