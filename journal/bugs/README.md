@@ -23,11 +23,9 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A controller that has lost two links can stop its set](partial-partition-stops-a-set.md) | `PartialPartitionTest.StandbyTakesOverDespiteAnUncommittedAbsence`, `PartialPartitionTest.SetSurvivesTheDeathOfAServerThatHasLostTwoLinks` |
 | [`fleet server maintenance` can approve too much](maintenance-misjudges-the-standbys.md) | `FleetPolicyTest.ControllerOnAServerInMaintenanceDoesNotCountAsRemaining`, `PartialPartitionTest.HandOverSelectsTheStandbyThatReachesEveryMember` |
 | [A pod's blank drive can miss the member that needs it](blank-drives-miss-their-members.md) | `test_drive_borrowed_for_a_dead_drive_is_not_given_to_a_rebooting_server`, `SetPlanTest.EverySetCanUseTheReserveWithOneParity` |
-| [Hundreds of agents that start together can depose the controller](agents-that-start-together-depose-the-controller.md) | None |
-| [Trims of hundreds of guests at once can take over 30 s each](simultaneous-trims-exceed-a-guests-timeout.md) | None |
 | [The end of a copy stops the set while its local source holds a hung read](hung-read-stops-the-switch-of-a-copy.md) | `DegradedSetTest.HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy` |
 | [A hung local drive stops a controller that opens it while one of its queue limits is being written](queue-limit-of-a-hung-drive-blocks-the-control-thread.md) | None |
-| [In a wide set such as 28+4, the scrub of a corrupt disk delays requests by up to 30 s](scrub-of-a-wide-set-stalls-tenants.md) | None |
+| [In a wide set such as 28+4, a row's verification can delay requests by seconds](scrub-of-a-wide-set-stalls-tenants.md) | `WideRowTest.WrongParityOfAnUnconvertedRowNeedsAShortSearch` |
 | [A rebuild can miss its floor and its share in an overload](high-floor-is-missed-in-an-overload.md) | `OverloadTest.FloorNearTheDisksRateHolds` |
 | [A read can time out beside sectors that stay unreadable after their repair](read-retries-a-sector-that-stays-unreadable.md) | None |
 | [Writes to intact blocks fail while hundreds of written rows have damage beyond p](held-rows-fail-writes-to-intact-blocks.md) | `DegradedSetTest.WritesToIntactBlocksOfManyDamagedRowsSucceed` |

@@ -7,6 +7,7 @@
 **Cause.** No checksum points to the wrong block of such a row, so `RowVerifier` decoded up to 35,960 subsets of 28 blocks, on a foreground thread.
 
 **Fix.** Only codewords that more than k blocks agree with count in such a row, and `list_error_patterns` finds exactly those from the syndrome. The verdicts are the same, with at most three decodings for independent errors.
+A temporary test compared them with the old search on 300,000 random rows of 2+1 to 7+3 and 5+4.
 Another order of the subsets would have fixed one corrupt disk, but two need a proof that no second codeword exists.
 
 A row with keyed entries and p wrong parities had the same search. Once each of its data blocks has a value that passes, the search can only reveal a hash collision. It now assumes at most one in a row, and decodes 113 subsets.
