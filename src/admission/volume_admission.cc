@@ -17,6 +17,9 @@ constexpr Duration kSlowRequestLatency = 1s;
 // While a fault lasts, blocked requests fail at least this often.
 constexpr Duration kMaxFailureInterval = 5s;
 
+constexpr Duration kUtilizationSampleInterval = 5ms;
+constexpr double kMaxBackgroundUtilization = 0.7;
+
 uint64_t get_cost(RequestDemand demand) {
   switch (demand.kind) {
     case RequestKind::kRead:
@@ -61,6 +64,16 @@ void AdmissionPool::remove_request(uint64_t& volume_cost, uint64_t cost, Duratio
   if (volume_cost == 0) --busy_volume_count_;
 }
 
+AdmissionPool::Limits BackgroundReadSizer::update_limits() {
+  if (const Duration elapsed = get_time() - sample_time_; elapsed >= kUtilizationSampleInterval) {
+    const Duration total = Executor::get_current().get_occupied_duration();
+    const bool is_busy = total - std::exchange(occupied_duration_, total) > kMaxBackgroundUtilization * elapsed;
+    capacity_ = std::clamp(is_busy ? capacity_ / 2 : capacity_ + capacity_ / 8, kMinCapacity, kMaxCapacity);
+    sample_time_ += elapsed;
+  }
+  return {capacity_, capacity_, Duration::max()};
+}
+
 bool VolumeAdmission::try_take_tokens(RequestDemand demand) {
   return limiter_.try_take_tokens(count_byte_tokens(demand));
 }
@@ -80,10 +93,10 @@ void VolumeAdmission::start_request(RequestDemand demand) {
   get_pool(demand).add_request(get_running_cost(demand), get_cost(demand));
 }
 
-const AdmissionPool::Limits& VolumeAdmission::choose_limits(RequestDemand demand) const {
+AdmissionPool::Limits VolumeAdmission::choose_limits(RequestDemand demand) {
   if (demand.is_write()) return AdmissionPool::kWriteLimits;
   if (!get_read_scheduler().has_recent_write()) return AdmissionPool::kReadLimits;
-  return demand.is_background ? AdmissionPool::kBackgroundReadLimitsWithWrites : AdmissionPool::kReadLimitsWithWrites;
+  return demand.is_background ? pools_->background_read_sizer.update_limits() : AdmissionPool::kReadLimitsWithWrites;
 }
 
 void VolumeAdmission::finish_request(RequestDemand demand, Duration latency, bool is_successful) {

@@ -38,8 +38,6 @@ class AdmissionPool {
   static constexpr Limits kReadLimits{4 * kMiB, 32 * kMiB, 100ms};
   // Writes wait in the queues that reads build on the disks and the threads (journal/read-bursts.md).
   static constexpr Limits kReadLimitsWithWrites{kMiB, 32 * kMiB, 1ms};
-  // A backup keeps any thread busy, so its share decides the tenants' latency (journal/backup-throughput.md).
-  static constexpr Limits kBackgroundReadLimitsWithWrites{128 * kKiB, 128 * kKiB, Duration::max()};
   static constexpr Limits kWriteLimits{128 * kMiB, 128 * kMiB, Duration::max()};
 
   explicit AdmissionPool(const Limits& limits) : capacity_(limits.min_capacity) {}
@@ -55,11 +53,28 @@ class AdmissionPool {
   uint64_t busy_volume_count_ = 0;
 };
 
+// A backup can keep any thread busy, so its share decides the tenants' latency (journal/backup-throughput.md). With
+// slow disks the same number of reads leaves the thread idle, so their capacity follows the thread's utilization.
+class BackgroundReadSizer {
+ public:
+  static constexpr uint64_t kMinCapacity = 128 * kKiB;
+  static constexpr uint64_t kMaxCapacity = AdmissionPool::kReadLimitsWithWrites.min_capacity;
+
+  // For a thread with recent writes.
+  AdmissionPool::Limits update_limits();
+
+ private:
+  uint64_t capacity_ = kMinCapacity;
+  TimePoint sample_time_{};
+  Duration occupied_duration_{};  // Of the executor, at `sample_time_`.
+};
+
 // Separate pools, because writes that wait for the destage must not hold up reads. Their capacity is fixed, since the
 // journal has a fair queue of its own in front of the disks.
 struct ExecutorAdmission {
   AdmissionPool reads{AdmissionPool::kReadLimits};
-  AdmissionPool background_reads{AdmissionPool::kBackgroundReadLimitsWithWrites};
+  AdmissionPool background_reads{{.min_capacity = BackgroundReadSizer::kMinCapacity}};
+  BackgroundReadSizer background_read_sizer;
   AdmissionPool writes{AdmissionPool::kWriteLimits};
   std::shared_ptr<ReadScheduler> read_scheduler = std::make_shared<ReadScheduler>();
 };
@@ -134,7 +149,7 @@ class VolumeAdmission : public std::enable_shared_from_this<VolumeAdmission> {
   AdmissionPool& get_pool(RequestDemand demand) {
     return demand.is_write() ? pools_->writes : demand.is_background ? pools_->background_reads : pools_->reads;
   }
-  const AdmissionPool::Limits& choose_limits(RequestDemand demand) const;
+  AdmissionPool::Limits choose_limits(RequestDemand demand);
   uint64_t& get_running_cost(RequestDemand demand) { return running_costs_[get_queue_index(demand)]; }
   bool can_start(RequestDemand demand) { return get_pool(demand).can_start(get_running_cost(demand)); }
   bool try_take_tokens(RequestDemand demand);

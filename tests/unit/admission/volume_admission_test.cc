@@ -204,6 +204,7 @@ TEST_F(VolumeAdmissionTest, GuestsReadsDoNotWaitBehindABackupOfTheirVolume) {
 }
 
 TEST_F(VolumeAdmissionTest, BackgroundReadsYieldOnlyToRecentWrites) {
+  executor.set_utilization(0.8);
   latency = 5ms;
   pools->read_scheduler->record_write();
   submit_requests(volume, 50'000, {RequestKind::kRead, kBlockSize, /*is_background=*/true});
@@ -211,6 +212,19 @@ TEST_F(VolumeAdmissionTest, BackgroundReadsYieldOnlyToRecentWrites) {
   EXPECT_EQ(volume.running_count, 8U);
   executor.advance_time(ReadScheduler::kRecentWriteDuration);
   EXPECT_EQ(volume.running_count, 2048U);
+}
+
+TEST_F(VolumeAdmissionTest, BackgroundReadsBesideWritesFollowTheThreadsUtilization) {
+  latency = 5ms;
+  submit_requests(volume, 50'000, {RequestKind::kRead, kBlockSize, /*is_background=*/true});
+  for (const auto& [utilization, expected_count] : {std::pair(0.1, 64U), {0.8, 8U}, {0.6, 64U}}) {
+    executor.set_utilization(utilization);
+    for (int count = 0; count < 20; ++count) {
+      pools->read_scheduler->record_write();
+      executor.advance_time(10ms);
+    }
+    EXPECT_EQ(volume.running_count, expected_count) << utilization;
+  }
 }
 
 TEST_F(VolumeAdmissionTest, TrimsAreBoundedAndDoNotDelayReads) {
