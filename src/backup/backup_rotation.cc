@@ -23,7 +23,7 @@ constexpr Duration kFreeingTimeout = 60s;
 constexpr Duration kPollInterval = 50ms;
 // A sender has no connection for a moment between its steps.
 constexpr Duration kSenderIdleTimeout = 1s;
-// Another sender loses its claim if it neither stores progress nor writes for this long, or twice that.
+// Another sender loses its claim if it stores neither progress nor a heartbeat for this long.
 constexpr Duration kSenderProgressTimeout = 60s;
 // Applies after the command's own timeout too.
 constexpr Duration kRecordTimeout = 3s;
@@ -120,22 +120,10 @@ Status wait_for_freeing(const AdminClient& admin) {
   return {};
 }
 
-// A send stores its progress only after 256 MiB, which may take minutes when many sends share a slow disk or link.
-// Only the sender writes a claimed volume, whereas anybody may read its backups.
-Result<uint64_t> load_write_count(const AdminClient& admin, const std::string& identity) {
-  const Result<Json> volumes = admin.send_request("volume/statistics");
-  ECVOL_RETURN_IF_ERROR(volumes.status());
-  for (const Json& volume : *volumes) {
-    if (volume.at("identity") == identity) return volume.at("write").at("request_count").get<uint64_t>();
-  }
-  return 0;
-}
-
 // A job with another label may be sending to the same volume, and a new claim would end that send.
 Status wait_for_other_sender(const AdminClient& admin, const std::string& identity) {
   TimePoint connection_time = Clock::now();
   TimePoint progress_time = connection_time;
-  std::optional<uint64_t> write_count;
   for (Json progress;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<Json> volume = admin.send_request("volume/show", {{"name", identity}});
     if (!volume.ok() || volume->at("send_stage") == "none") return volume.status();
@@ -144,11 +132,7 @@ Status wait_for_other_sender(const AdminClient& admin, const std::string& identi
                             [](const Json& entry) { return entry.at("role") != "read-only"; }))
       connection_time = now;
     if (std::exchange(progress, volume->at("send_progress")) != volume->at("send_progress")) progress_time = now;
-    if (now >= connection_time + kSenderIdleTimeout) return {};
-    if (write_count && now < progress_time + kSenderProgressTimeout) continue;
-    const Result<uint64_t> count = load_write_count(admin, identity);
-    if (!count.ok() || std::exchange(write_count, *count) == *count) return count.status();
-    progress_time = now;
+    if (now >= connection_time + kSenderIdleTimeout || now >= progress_time + kSenderProgressTimeout) return {};
   }
 }
 

@@ -58,7 +58,7 @@ class WindowTransfer {
     std::vector<Task<Status>> workers;
     for (size_t count = std::min(target_.get_queue_depth(), ranges.size()); count > 0; --count)
       workers.push_back(run_worker(remaining_ranges));
-    return start_with_future(target_.get_loop(), run_all_checked(std::move(workers))).get();
+    return target_.wait_for_task(run_all_checked(std::move(workers)));
   }
 
   // An error ends the other workers too.
@@ -139,8 +139,7 @@ std::vector<ByteRange> list_ranges(ByteRange window, uint64_t max_length, const 
 // One at a time, because a volume runs its long trims one after another.
 Status zero_blocks(const ExportClient& target, ByteRange window, const BlockMask& selected) {
   for (const ByteRange range : list_ranges(window, window.length, selected))
-    ECVOL_RETURN_IF_ERROR(
-        start_with_future(target.get_loop(), target.run_request(NbdCommand::kWriteZeroes, range)).get());
+    ECVOL_RETURN_IF_ERROR(target.wait_for_task(target.run_request(NbdCommand::kWriteZeroes, range)));
   return {};
 }
 

@@ -55,7 +55,7 @@ class ExportClient::Connection {
 };
 
 Result<ExportClient> ExportClient::connect(EventLoop& loop, const HostPort& address, const std::string& export_name,
-                                           TimePoint deadline, QueueDepthFunction get_queue_depth,
+                                           TimePoint deadline, TransferCallbacks callbacks,
                                            const std::string& bitmap_name) {
   const Duration timeout = std::min<Duration>(kConnectTimeout, deadline - std::chrono::steady_clock::now());
   if (timeout <= Duration::zero()) return make_deadline_error();
@@ -67,7 +67,7 @@ Result<ExportClient> ExportClient::connect(EventLoop& loop, const HostPort& addr
   const auto destroy_connection = [&loop](Connection* pointer) {
     start_with_future(loop, call_on(loop, [pointer] { delete pointer; })).get();
   };
-  return ExportClient(loop, export_name, !bitmap_name.empty(), std::move(get_queue_depth),
+  return ExportClient(loop, export_name, !bitmap_name.empty(), std::move(callbacks),
                       std::shared_ptr<Connection>(new Connection(*std::move(client), deadline), destroy_connection));
 }
 
@@ -90,7 +90,7 @@ Result<BlockMask> ExportClient::read_mask(ByteRange window, const AvailabilityCh
   for (uint32_t position = 0; position < window.length;) {
     const ByteRange range{window.offset + position, window.length - position};
     const auto descriptors =
-        start_with_future(*loop_, connection_->await_reply(query_block_status(connection_->get_client(), range))).get();
+        wait_for_task(connection_->await_reply(query_block_status(connection_->get_client(), range)));
     if (absl::IsDataLoss(descriptors.status())) {
       ECVOL_RETURN_IF_ERROR(check_availability());
       return select_all_blocks(window);

@@ -1,5 +1,7 @@
 #include "backup/snapshot_sender.h"
 
+#include <absl/time/clock.h>
+
 #include <algorithm>
 
 #include "admin/health.h"
@@ -14,6 +16,8 @@ namespace {
 constexpr uint64_t kKeySize = kBlockSize / 128;
 // Each record is a commit of the target's catalog.
 constexpr Duration kProgressInterval = 1s;
+// A window may take longer than another job waits for a change of the stored progress.
+constexpr Duration kHeartbeatInterval = 5s;
 // A target with this many bad blocks is compared in all blocks.
 constexpr size_t kMaxListedBadBlockCount = 50'000;
 constexpr size_t kMaxReportedRangeCount = 20;
@@ -66,6 +70,7 @@ class SnapshotSender {
       release_unchanged_target(status);
       return describe_target_status(status);
     }
+    claim_ = nullptr;
     if (plan_.present_copy && options_.verifies_all && lost_ranges_.empty())
       ECVOL_RETURN_IF_ERROR(verify_present_copy());
     return report_;
@@ -160,11 +165,28 @@ class SnapshotSender {
   // The record of a send of 5.0.0 stays until the copy begins, because the check depends on it.
   Status store_progress(SendStage stage) {
     if (stage == SendStage::kUnknown) return {};
+    // A heartbeat that has failed may still take effect, and would replace this record.
+    ECVOL_RETURN_IF_ERROR(heartbeat_status_);
     ECVOL_RETURN_IF_ERROR(send_claim_request("snapshot/record-send", {{"stage", get_send_stage_name(stage)},
                                                                       {"received", get_received_value()},
                                                                       {"progress", format_json(progress_)}}));
     target_volume_.stage = stage;
+    target_volume_.progress = progress_;
+    heartbeat_time_ = std::chrono::steady_clock::now();
     return {};
+  }
+
+  // Stores the same progress with another time.
+  void send_heartbeat() const {
+    if (std::chrono::steady_clock::now() < heartbeat_time_ + kHeartbeatInterval || claim_.is_null() ||
+        target_volume_.stage == SendStage::kUnknown || !heartbeat_status_.ok())
+      return;
+    Json progress = target_volume_.progress;
+    progress["time"] = absl::ToUnixSeconds(absl::Now());
+    heartbeat_status_ = send_claim_request(
+        "snapshot/record-send",
+        {{"stage", get_send_stage_name(target_volume_.stage)}, {"received", ""}, {"progress", format_json(progress)}});
+    heartbeat_time_ = std::chrono::steady_clock::now();
   }
 
   void start_step(SendStep step) {
@@ -178,7 +200,8 @@ class SnapshotSender {
     const Result<HostPort> address = find_nbd_address(endpoint, volume.listen_address);
     ECVOL_RETURN_IF_ERROR(address.status());
     Result<ExportClient> client =
-        ExportClient::connect(loop_, *address, export_name, options_.deadline, options_.get_queue_depth, bitmap_name);
+        ExportClient::connect(loop_, *address, export_name, options_.deadline,
+                              {options_.get_queue_depth, [this] { send_heartbeat(); }}, bitmap_name);
     if (client.ok() || endpoint.nbd_address || !endpoint.admin.get_remote_host()) return client;
     return make_error(client.status().code(), "{}; a remote set may need {}, the socket of an agent that reaches it",
                       get_message(client.status()), &endpoint == &source_ ? "--address" : "--to-address");
@@ -563,7 +586,7 @@ class SnapshotSender {
   SendVolume source_volume_;
   SendVolume target_volume_;
   SendPlan plan_;
-  Json claim_;  // The arguments that identify it. Null until it is granted.
+  Json claim_;  // The arguments that identify it. Null unless it is held.
   std::string target_export_name_;
   bool is_target_new_ = false;  // This call has created it, and written nothing.
   std::optional<ChangeReader> source_reader_;
@@ -571,6 +594,8 @@ class SnapshotSender {
   std::vector<uint64_t> bad_offsets_;   // Of the target, sorted.
   std::vector<ByteRange> lost_ranges_;  // What the running step could not read in the source.
   SendProgress progress_;
+  mutable TimePoint heartbeat_time_ = std::chrono::steady_clock::now();  // Or that of the last stored progress.
+  mutable Status heartbeat_status_;
   SendReport report_;
 };
 

@@ -130,3 +130,24 @@ def test_job_repeats_its_send_as_long_as_another_label_makes_backups(cluster, va
     assert (status, len(reports)) == (0, 3)
     for report in reports + own_reports:
         check_export(f"{vault.uri}/{report['name']}", content)
+
+
+def test_sender_renews_its_claim_within_a_slow_window(cluster, vault):
+    """Another job takes a claim whose stored progress stays the same for a minute."""
+    _, content = create_filled_volume(cluster, "db", 4 * MIB)
+    records: set[str] = set()
+
+    def has_stored_three_records():
+        volumes = run_json(vault, "volume", "list")
+        records.update(volume["send_progress"] for volume in volumes if volume["send_stage"] == "copying")
+        return len(records - {None}) >= 3
+
+    set_bandwidth(cluster, ["db"], "16KiB")
+    with start_backup(cluster.socket, "db", "--to", vault.socket) as process:
+        try:
+            wait_until(has_stored_three_records, "two heartbeats")
+        finally:
+            set_bandwidth(cluster, ["db"], 0)
+        [report] = json.loads(process.communicate()[0])
+    assert {json.loads(record)["offset"] for record in records - {None}} == {0}
+    check_export(f"{vault.uri}/{report['name']}", content)
