@@ -17,6 +17,9 @@ constexpr size_t kMaxForegroundReadCost = 512;
 constexpr size_t kMaxForegroundReadCostWithWrites = 32;
 // Reads of one block may exceed that by this much, because they would wait behind windows on a rebuild thread.
 constexpr size_t kSingleBlockReadAllowance = 96;
+// A lane with more requests in progress is short of CPU time. Its writes then read their old blocks on the rebuild
+// threads, unless those share their CPUs and connections with disks on a network (journal/snapshots.md).
+constexpr size_t kMaxRequestCountForOwnRewriteReads = 16;
 // Above this fraction of max_dirty_bytes in undestageable blocks, the writes of every volume are checked.
 constexpr uint64_t kUndestageableBudgetDivisor = 8;
 
@@ -179,8 +182,10 @@ Task<Status> Lane::read_blocks(std::span<const uint64_t> addresses, BlockConsume
   }
   const RowReadOptions options{.deadline = deadline, .waits_for_members = true, .skips_lost_blocks = true};
   const size_t cost = estimate_read_cost(misses);
+  const bool is_offloaded = is_rewritten && !is_catalog_ && channels_.are_members_local() &&
+                            scope_entry_.get_user_count() > kMaxRequestCountForOwnRewriteReads;
   const std::optional<size_t> surplus_index =
-      is_surplus_read(misses.size(), cost) ? surplus_selector_.start_read(cost) : std::nullopt;
+      is_offloaded || is_surplus_read(misses.size(), cost) ? surplus_selector_.start_read(cost) : std::nullopt;
   Channels& channels =
       surplus_index ? surplus_selector_.get_channels(*surplus_index) : choose_foreground_channels(cost);
   if (surplus_index) {

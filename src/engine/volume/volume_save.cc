@@ -236,6 +236,12 @@ Task<Result<std::vector<OldBlock>>> VolumeState::read_old_blocks(std::vector<uin
     if (blocks.size() == kSavePartBlockCount) co_await yield_execution();
     co_return old_blocks;
   }
+  if (blocks.size() == 1) {
+    Result<OldBlock> block = co_await read_old_block(blocks.front(), deadline);
+    if (!block.ok()) co_return block.status();
+    old_blocks.push_back(*std::move(block));
+    co_return old_blocks;
+  }
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(blocks.size() * kBlockSize);
   // A block that has a key already must not fail the write, so each run of `blocks` has its own read.
   std::vector<Task<Status>> run_reads;
@@ -277,10 +283,11 @@ void VolumeState::report_lost_blocks(std::span<const OldBlock> blocks) {
 // A bad block may return until the operator discards it, so it blocks the write like any damage beyond p (N10).
 Task<Result<OldBlock>> VolumeState::read_old_block(uint64_t block, RequestDeadline deadline) {
   Sessions& sessions = services_.sessions;
-  const Block content = Block::allocate();
+  Block content = Block::allocate();
   while (true) {
     const Status status = co_await read_part(block * kBlockSize, content.get_bytes(), deadline, ReadMode::kRewrite);
-    if (status.ok()) co_return make_old_block(block, content.data());
+    if (status.ok() && is_all_zero(content.get_bytes())) co_return OldBlock{{block, UndoKind::kZero}, {}};
+    if (status.ok()) co_return OldBlock{{block, UndoKind::kCopy}, std::move(content)};
     if (!absl::IsDataLoss(status)) co_return status;
     if (co_await is_old_block_discarded(block, deadline)) co_return OldBlock{{block, UndoKind::kLost}, {}};
     const TimePoint now = get_time();
