@@ -40,13 +40,13 @@ Single runs with 32 volumes, unless stated. The fraction of changed blocks diffe
 |---|---|
 | Eight volumes at once | Zen 3: 17,100 → 73,900 blocks/s, but the write p99 went from 2.4 to 13.4 ms. 128 to 512 requests in flight made no difference. With 300 volumes, 16 threads took 8.6 s and 8 took 8.0 s for half as many blocks, at a third of the p99. So a volume's fixed cost is about 26 ms, probably in the catalog's exclusive changes. |
 | An admission queue for background reads | A guest had waited in one queue with the large reads of its volume's backup: the read p99 was 24 ms on Zen 3, and 52 to 640 ms with reads across gaps. It is now under 3 ms. |
-| Eight background reads on a thread with writes | Emerald Rapids: 88,300 at 1.48 ms, against 70,600 at 3.08 ms with at least 16. On Zen 3 it costs more than half of the rate, and returns most of the latency. It also slows a send from disks with a long latency, which was not measured. |
+| Eight background reads on a thread with writes | Emerald Rapids: 88,300 at 1.48 ms, against 70,600 at 3.08 ms with at least 16. On Zen 3 it costs more than half of the rate, and returns most of the latency. It [slowed a send from slow disks](bugs/light-guest-slows-a-backup.md), so it now applies only to a busy thread. |
 | 16 requests in flight while a set rebuilds | Zen 3, source and target: 93% and 78% of the rebuild rate with 32 requests, 77% and 55% with 128, and 55% and 62% with 512. |
 | A bitmap instead of an index for the changed blocks | 28 million keys of a 200 GB volume, in a test program: 8 MiB instead of 376, and 14 ns for each. Eight sends would otherwise exceed `max_snapshot_index_bytes`. |
 | An index that sorts a chunk at its first lookup | The same keys: 44 ns for each insertion instead of 1,155, without the later sort. The old load took 32 s of the lane's thread. |
 | First writes in one queue share a key block | fio at queue depth 64: 8.5 bytes written for each byte instead of 9.7, in three pairs. The CPU time did not change. |
 
-A send that lacks space beside others is repeated alone, before the job deletes any backup for it. A waiting job now counts the other sender's writes as progress, because eight sends on a slow link store theirs less often. Counting reads too was wrong: a backup's reader would have kept a hung sender's claim.
+A send that lacks space beside others is repeated alone, before the job deletes any backup for it. A sender [renews its claim](bugs/slow-comparison-loses-its-claim.md), because eight sends on a slow link store their progress less often.
 
 ## Rejected
 
@@ -59,7 +59,7 @@ A send that lacks space beside others is repeated alone, before the job deletes 
 
 ## The write p99 just after a snapshot
 
-**The target of twice the p99 without snapshots is not met, and the first write's path is unchanged.** These runs of `--scenarios snapshots`, uniform, precede the other work on the foreground threads and the pacer in 6.0.0.
+**The target of twice the p99 without snapshots is not met, and [later measurements](snapshots.md#where-the-time-of-a-first-write-goes) show why.** These runs of `--scenarios snapshots`, uniform, precede the other work on the foreground threads and the pacer in 6.0.0.
 
 | | Emerald Rapids | The same, with `perf` | Zen 3 | Zen 3, `max_dirty_bytes` doubled |
 |---|---|---|---|---|

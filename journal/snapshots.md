@@ -59,6 +59,48 @@ So less CPU time cannot reach 1.2 times, and the write path was left as it is. T
 At the real size (sparse 10+2 × 7.68 TB, 300 empty volumes of 200 GB, no tenant load, a machine load of 50), three runs of the commands took 0.08 to 0.09 s for `create --all`, 0.03 to 0.04 s for one volume,
 and 0.04 to 0.05 s for the group's deletion. The length of a group's hold, the load of a large index and a set without snapshots against the commit before them were not timed.
 
+## Where the time of a first write goes
+
+**Both targets are still missed on Zen 5, and that of twice the p99 on Zen 3.** The first writes saturate the foreground threads, and then every stage waits for their loops.
+
+Uncommitted switches ran the variants in turn on one set of `--scenarios snapshots --local-drives`, uniform, with disks of 4 GiB: a new snapshot, 2 s of healthy load and 2 s of rebuilds each. So short a rebuild is slower than the headline's.
+The table has medians of six rounds on Zen 3, whose host withheld up to 0.07 CPUs. Such hosts report only "AMD EPYC", and are named by their speed. The last two variants break the snapshots, and only bound a gain.
+
+| Variant | Rebuild, GB/s | Write p99, ms: healthy; rebuilding | The old block; the commit: p50, µs | Busy foreground threads, of 8 |
+|---|---|---|---|---|
+| No snapshot | 1.16 | 0.62; 1.1 | 0; 270 | 6.3 |
+| Snapshots | 0.63 | 3.8; 10.0 | 820; 1,050 | 7.8 |
+| Saves do not count towards a record's five blocks | 0.59 | 4.5; 11.9 | 990; 1,290 | 7.8 |
+| That, and higher levels for a destage that is behind or overloaded | 0.60 | 5.6; 13.9 | 1,110; 1,500 | 7.9 |
+| No key block in the journal | 0.67 | 2.9; 8.7 | 650; 810 | 7.8 |
+| No read of the old block | 0.62 | 1.4; 2.1 | 0; 370 | 7.7 |
+
+**The limit.** Without snapshots, Zen 3 leaves 1.7 threads, or 11 µs for each write. On Zen 5, which is not saturated, a first write adds 15 µs (4.3 to 6.6 threads), and Zen 3 needs 1.5 times as long for the same work.
+Even without its read, a first write takes all of that time. In the profile's difference, most of the project's functions have 0.1 to 0.7 µs each, and the allocation of frames and the parity about 1 µs each.
+With spare threads, a first write is a read and then a commit, which both queue behind windows: 1.08 + 1.28 ms at the p99 on Zen 5, or 2.2 times a plain write. The pacer holds the rebuild back for that latency. So twice the p99 needs the saver on both.
+
+**The change:** a lane with over 16 requests in progress reads its old blocks on the rebuild threads, as it already did with surplus reads. A single block is also read directly into its copy. These are six further rounds on Zen 3, with 0.02 to 0.57 CPUs withheld.
+
+| Variant | Write p99 in a rebuild, ms: median; range | Healthy | Rebuild, GB/s |
+|---|---|---|---|
+| No snapshot | 1.2; 0.9 to 2.2 | 0.59 | 1.06 |
+| Before | 22.5; 11.5 to 115 | 6.0 | 0.66 |
+| Only the direct read | 21.2; 13.4 to 51 | 7.3 | 0.63 |
+| That, and always on the rebuild threads | 7.7; 5.2 to 14.2 | 5.2 | 0.76 |
+| From 9 requests on | 10.1; 5.1 to 14.7 | 6.0 | 0.63 |
+| **From 17 on** | **7.0; 5.4 to 12.9** | 5.0 | 0.82 |
+
+On Zen 5 it gains nothing: 2.4 and 3.4 ms at 1.23 and 1.14 GB/s, against 2.0 and 2.6 at 0.98 and 1.32 before, and 1.1 at 2.2 without snapshots. The first runs of that series were disturbed: 2.2 ms without snapshots, and 31 before the change.
+Disks on a network were not measured, and keep their reads on the foreground threads. The old blocks of partial writes move too, which was not measured.
+
+| Not kept; four rounds with 0.4 to 1.2 CPUs withheld | Write p99 in a rebuild, ms |
+|---|---|
+| The code before; with the change's "always" | 19 to 197; 6.3 to 11.3 |
+| The old block by reference | 12 to 872 |
+| That, and one read for a lane's first writes of an iteration | 7.1 to 12.3. No better than the change, and one slow row would hold up other volumes. |
+| That, on the rebuild threads | 10.5 to 25 |
+| That, and helpers encode and submit the records | 12 to 138 |
+
 ## What the simulator found
 
 No wrong answer, and two ways to exceed the bound on a request's time.

@@ -8,6 +8,6 @@
 
 **Fix.** A refusal does not count if the snapshots of the source or the target have changed since the send was planned, up to 20 times for a volume.
 
-**Test.** `test_job_repeats_its_send_as_long_as_another_label_makes_backups` fails without the fix.
+**Test.** `test_job_repeats_its_send_as_long_as_another_label_makes_backups` fails without the fix. With it, about 1,700 jobs that started in twos and threes, on 1 to 10 volumes, all succeeded with the right content, on a loaded machine and partly under TSan.
 
 **Cost.** Up to two admin requests after a refused send.
