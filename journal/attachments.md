@@ -33,7 +33,7 @@ that a connection was abandoned. Removing any one rule gave a violation. Each sh
 | It writes only without an active attachment | `DirectWriteIsRefusedBesideAnAttachment` |
 | It prevents an attach | `AttachIsRefusedBesideADirectWriter` |
 | A write after another client's closes its connection | `WriteAfterAnotherClientsWriteClosesItsConnection` |
-| [A resumed source](bugs/resumed-source-of-a-migration.md) first revokes its destination | `ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` |
+| (An assumption) A source is not resumed beside its destination | [An open bug](bugs/resumed-source-of-a-migration.md) |
 
 The first version of the model let a source have two destinations. After one had taken over, a resumed source could complete the second migration with its outdated guest.
 `AttachmentRandomTest` checks the model's three properties on the real engine, and `AccessRuleTest` enumerates the rule's states with shared volumes and manual attachments, which the model omits.

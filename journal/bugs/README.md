@@ -7,6 +7,7 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 
 | Known issue and its file | Expected failures |
 |---|---|
+| [The resumed source of a migration writes beside its destination](resumed-source-of-a-migration.md) | `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` |
 | [Behind a TCP proxy, a dead client's write can take effect late](late-write-behind-another-proxy.md) | `test_write_that_a_relay_holds_never_overwrites_a_newer_one[True]`, `test_read_of_another_client_fixes_the_outcome_of_a_held_write` |
 | [A write can fail within a snapshot's reservation](unreadable-keys-spend-a-reservation.md) | `SnapshotKnownBugTest.UnreadableKeysFailNoLaterWrite` |
 | [A volume refuses writes after two restores](unsent-snapshot-blocks-a-restored-volume.md) | `test_volume_is_writable_after_two_restores` |

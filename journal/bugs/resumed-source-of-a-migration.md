@@ -1,5 +1,7 @@
 # The resumed source of a migration writes beside its running destination
 
+**Fixed under libvirt's hook, and open without it.**
+
 **Found by** the model of the [attachment protocol](../attachments.md), as the one assumption without which it has a violation.
 
 **How it shows.** A guest migrates, and runs on the destination without writing. Its source is resumed too, and writes. The destination then reads blocks that its memory does not expect.
@@ -55,22 +57,21 @@ up to the destination's write, and opposite required results. That assumes that 
 | The hook refuses a migration without `--suspend` | It needs no setting. Alone, it would exclude post-copy and every tool that lacks the flag. |
 | The source revokes the destination when libvirt resumes it | It is exact, but each host must select the lock driver. |
 
-**Fix.** The last two together.
+**The lock driver** was built in 6d014bbc, and removed again. It ran a new command before each `cont` of a source, which revoked the destination's attachments, or failed if that had written.
+Each volume then had exactly one winner. An independent test by a model, with libvirt 9.0, found what it cost:
 
-1. When a migration begins, libvirt asks its lock driver for a state. The driver `ecvol` runs `ecvol-agent reclaim --check`. If that succeeds, it creates a marker and returns a state.
-2. The destination's `started` hook finds the state and the migration's flags in libvirt's status file. With neither the state nor `--suspend` it fails, before any memory is copied. So a host without the setting is safe too.
-3. While the marker exists, the driver runs `ecvol-agent reclaim` before each `cont`. That lists the guest's later attachments on all its volumes, and then revokes them by their ids. If the source is revoked on any volume, it fails, and the source stays paused.
+| Finding | Cause |
+|---|---|
+| Both copies of a guest with 8 disks were revoked in 5 of 56 runs, which lost its memory | After a controller's restart, the revocation and the destination's pending write won on different volumes. |
+| After a cancelled migration, a later resume or hot-plug failed if a volume had been evicted | The driver is not told of a cancellation, so its marker stayed. |
+| In an outage `virsh list` and the start of unrelated guests waited for 19 s, the whole `request_timeout` | libvirt calls the driver with its lock held. |
 
-The revocation and the destination's first write are both changes of the stored list, so exactly one succeeds. That needed the first write to revoke the source on a shared volume too.
-The command reads the workers' records and talks to the controllers itself, so it works after a worker's kill. A successful migration never waits for it.
+The first needs one deciding volume for each guest, and the last has no remedy in a driver. Its interface is private to libvirt, too.
 
-**Costs and limits.**
+**Fix.** The destination's `started` hook reads the migration's flags in libvirt's status file, and fails without `--suspend`, before any memory is copied. The manual has always had that flag.
+It costs post-copy, and tools that lack the flag.
 
-- A migration without `--suspend` now needs `lock_manager = "ecvol"` on both hosts, which excludes `lockd` and `sanlock`, and a worker of release 6.0.0.
-- The resume after a failed migration waits through an outage, with libvirt's lock on the guest. After `request_timeout` the guest stays paused until `virsh resume`, as after a write that has waited so long.
-- If the destination writes to one volume between the listing and its revocation, and has lost another, both copies stop. The source has not run then, so the disks are consistent.
-- A guest that was paused when its migration began has no marker, and libvirt resumes neither copy. A disk with a manual attachment has no record, so a guest that has one beside disks of the agent still needs `--suspend`.
-- The driver's interface and the status file are private to libvirt. The driver refuses another major version.
+**Still open.** The controller cannot refuse the two copies itself. That matters without libvirt, and for a guest whose disks all have manual attachments, which the hook does not recognize.
 
-**Tests.** `test_resumed_source_revokes_a_destination_that_has_not_written` drops libvirt's last reply in a proxy. Without the driver and the hook's check, both guests then run, and the destination reads the source's write.
-The three tests after it cover a destination that has written, a dead one, and a host without the driver. `tests/e2e/test_lock_driver.py` needs no libvirt, and `AttachmentTraceTest` has the race with the first write.
+**Tests.** `test_migration_of_a_guest_with_volumes_needs_suspend`, `test_only_the_source_runs_after_the_loss_of_the_last_reply`, which drops that reply in a proxy, and `tests/e2e/test_libvirt_hook.py`, which needs no libvirt.
+`AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` is the expected failure.

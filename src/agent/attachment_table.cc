@@ -24,10 +24,9 @@ std::string generate_attachment_id() {
 
 }  // namespace
 
-AttachmentTable::AttachmentTable(Controllers& controllers, const Process& process, ProcessRecord& record,
+AttachmentTable::AttachmentTable(Controllers& controllers, const Process& process,
                                  std::filesystem::path marker_directory)
     : controllers_(controllers),
-      record_(record),
       process_(get_process_identity(process)),
       guest_(parse_guest_arguments(read_command_line(process.get_id()))),
       marker_directory_(std::move(marker_directory)) {}
@@ -90,11 +89,7 @@ Task<Result<Attachment*>> AttachmentTable::try_attach(nbd::AttachmentRequest req
   if (!entries.ok()) co_return entries.status();
   Attachment& attachment = add_entry(entries->front(), request.id.starts_with(entries->front().id));
   attachment.use.add_handle();
-  const Status status =
-      is_guest() && !attachment.entry.is_read_only ? record_.add_attachment(attachment.entry) : Status();
-  if (status.ok()) co_return &attachment;
-  release_attachment(attachment);
-  co_return status;
+  co_return &attachment;
 }
 
 Attachment& AttachmentTable::add_entry(const nbd::AttachmentEntry& entry, bool is_new_entry) {
@@ -148,7 +143,6 @@ DetachedTask AttachmentTable::detach_unneeded(std::string set_uuid) {
        (item = std::ranges::find_if(attachments_, is_unneeded)) != attachments_.end();) {
     const nbd::AttachmentEntry entry = std::move(item->second.entry);
     attachments_.erase(item);
-    record_.remove_attachment(entry);
     if (entry.id == nbd::kReadOnlyAttachmentId) continue;
     const nbd::AttachmentRequest request{.operation = nbd::AttachmentOperation::kDetach,
                                          .volume = entry.volume,

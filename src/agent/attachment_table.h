@@ -6,7 +6,6 @@
 
 #include "agent/client_process.h"
 #include "agent/forwarded_volume.h"
-#include "agent/process_record.h"
 
 namespace ecvol::agent {
 
@@ -60,8 +59,7 @@ struct Attachment {
 // Belongs to one EventLoop, and lives until the worker exits.
 class AttachmentTable {
  public:
-  AttachmentTable(Controllers& controllers, const Process& process, ProcessRecord& record,
-                  std::filesystem::path marker_directory);
+  AttachmentTable(Controllers& controllers, const Process& process, std::filesystem::path marker_directory);
 
   const nbd::ProcessIdentity& get_process() const { return process_; }
   bool is_guest() const { return !guest_.uuid.empty(); }
@@ -93,7 +91,6 @@ class AttachmentTable {
   void unlock_operations(const std::string& set_uuid);
 
   Controllers& controllers_;
-  ProcessRecord& record_;
   const nbd::ProcessIdentity process_;
   const GuestArguments guest_;
   const std::filesystem::path marker_directory_;

@@ -9,7 +9,6 @@
 
 #include "agent/client_process.h"
 #include "agent/listener.h"
-#include "agent/reclaim.h"
 #include "agent/worker.h"
 #include "base/units.h"
 #include "command_line/parsed_option.h"
@@ -28,10 +27,9 @@ struct Arguments {
   bool is_checking = false;
   std::string client_key;  // Of a worker.
   std::string guest_uuid;
-  std::string marker_directory = kDefaultSocketDirectory;
+  std::string marker_directory = "/run/ecvol-agent";
   bool is_cancelling = false;
   GrowOptions grow;
-  ReclaimOptions reclaim;
 };
 
 int report_error(const Status& error, int exit_code) {
@@ -81,32 +79,15 @@ void add_listener_options(CLI::App& app, Arguments& arguments) {
   app.add_option(std::string(kWorkerOption), arguments.client_key)->group("");
 }
 
-void add_directory_option(CLI::App& command, std::string& directory) {
-  command.add_option("--directory", directory, "The directory of the agent's sockets")
-      ->type_name("DIRECTORY")
-      ->envname("ECVOL_AGENT_DIRECTORY")
-      ->capture_default_str();
-}
-
 CLI::App* add_expect_command(CLI::App& app, Arguments& arguments) {
   CLI::App* const command = app.add_subcommand(
       "expect", "Let the next QEMU with this -uuid and -incoming open the volumes of its migration's source");
   bind_parsed_option(*command, "UUID", parse_guest_uuid, arguments.guest_uuid, "The guest's UUID")->required();
   command->add_flag("--cancel", arguments.is_cancelling, "Withdraw that permission, unless a guest has used it");
-  add_directory_option(*command, arguments.marker_directory);
-  return command;
-}
-
-CLI::App* add_reclaim_command(CLI::App& app, Arguments& arguments) {
-  CLI::App* const command = app.add_subcommand(
-      "reclaim", "Revoke the destination of a failed migration. Resume its source only if this succeeds");
-  command->add_option("PID", arguments.reclaim.process_id, "The source's QEMU process")->required();
-  command->add_flag("--check", arguments.reclaim.is_checking, "Only check that the command can succeed");
-  command->add_option("--config", arguments.reclaim.configuration_path, "The configuration of the agent's sockets")
-      ->type_name("FILE")
-      ->envname("ECVOL_AGENT_CONFIG")
+  command->add_option("--directory", arguments.marker_directory, "The directory of the agent's sockets")
+      ->type_name("DIRECTORY")
+      ->envname("ECVOL_AGENT_DIRECTORY")
       ->capture_default_str();
-  add_directory_option(*command, arguments.reclaim.directory);
   return command;
 }
 
@@ -148,18 +129,9 @@ void print_configuration(const Configuration& configuration) {
              to_seconds(configuration.request_timeout));
 }
 
-DetachedTask run_and_exit(EventLoop& loop, Task<Status> task) {
+DetachedTask run_until_error(EventLoop& loop, Task<Status> task) {
   co_await switch_to(loop);
-  const Status status = co_await task;
-  std::_Exit(status.ok() ? 0 : report_error(status, kExitError));
-}
-
-int run_reclaim_command(const ReclaimOptions& options) {
-  const Result<std::unique_ptr<EventLoop>> loop = EventLoop::create({.uses_io_uring = false});
-  if (!loop.ok()) return report_error(loop.status(), kExitError);
-  run_and_exit(**loop, reclaim_volumes(options));
-  (*loop)->run();
-  return kExitError;
+  std::_Exit(report_error(co_await task, kExitError));
 }
 
 int run_service(Arguments arguments) {
@@ -184,10 +156,10 @@ int run_service(Arguments arguments) {
       spdlog::stderr_logger_mt(key.empty() ? "listener" : "process " + key.substr(0, key.find('-'))));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n: %v", spdlog::pattern_time_type::utc);
   if (key.empty()) {
-    run_and_exit(**loop, run_listener(arguments.listener, *std::move(configuration)));
+    run_until_error(**loop, run_listener(arguments.listener, *std::move(configuration)));
   } else {
     prctl(PR_SET_NAME, "ecvol-worker");
-    run_and_exit(**loop, run_worker(source, *std::move(configuration), key, FileDescriptor(kPassedDescriptor)));
+    run_until_error(**loop, run_worker(source, *std::move(configuration), key, FileDescriptor(kPassedDescriptor)));
   }
   (*loop)->run();
   return kExitError;
@@ -203,7 +175,6 @@ int run_program(int argument_count, char** argument_values) {
       "  qemu-img info 'nbd+unix:///vm1-root+ro?socket=/tmp/agent.sock'");
   add_listener_options(app, arguments);
   const CLI::App* const expect_command = add_expect_command(app, arguments);
-  const CLI::App* const reclaim_command = add_reclaim_command(app, arguments);
   const CLI::App* const grow_command = add_grow_command(app, arguments.grow);
   app.require_subcommand(0, 1);
   try {
@@ -212,7 +183,6 @@ int run_program(int argument_count, char** argument_values) {
     return app.exit(error) == 0 ? 0 : kExitUsage;
   }
   if (expect_command->parsed()) return run_expect_command(arguments);
-  if (reclaim_command->parsed()) return run_reclaim_command(arguments.reclaim);
   if (grow_command->parsed()) return run_grow_command(arguments.grow);
   return run_service(std::move(arguments));
 }

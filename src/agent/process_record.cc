@@ -20,7 +20,6 @@ Result<ProcessRecord> ProcessRecord::load(std::filesystem::path path, nbd::HostI
     const nlohmann::json document = nlohmann::json::parse(read_text_file(record.path_));
     record.host_ = {document.at("host_name"), document.at("machine_id")};
     document.at("bindings").get_to(record.bindings_);
-    record.attached_volumes_ = document.value("attached_volumes", record.attached_volumes_);
   } catch (const nlohmann::json::exception& exception) {
     return make_error(ErrorCode::kDataLoss, "cannot read {}: {}", record.path_.string(), exception.what());
   }
@@ -65,21 +64,8 @@ void ProcessRecord::remove_connection(const Resolutions& resolutions, bool may_r
   if (const Status status = store_file(bindings_); !status.ok()) spdlog::warn("{}", get_message(status));
 }
 
-Status ProcessRecord::add_attachment(const nbd::AttachmentEntry& entry) {
-  attached_volumes_[entry.id] = entry.volume;
-  return store_file(bindings_);
-}
-
-void ProcessRecord::remove_attachment(const nbd::AttachmentEntry& entry) {
-  if (attached_volumes_.erase(entry.id) == 0) return;
-  if (const Status status = store_file(bindings_); !status.ok()) spdlog::warn("{}", get_message(status));
-}
-
 Status ProcessRecord::store_file(const Bindings& bindings) const {
-  const nlohmann::json document = {{"host_name", host_.name},
-                                   {"machine_id", host_.machine_id},
-                                   {"bindings", bindings},
-                                   {"attached_volumes", attached_volumes_}};
+  const nlohmann::json document = {{"host_name", host_.name}, {"machine_id", host_.machine_id}, {"bindings", bindings}};
   return replace_text_file(path_, document.dump());
 }
 

@@ -38,12 +38,6 @@ class ProcessRecord {
   Status add_connection(const Resolutions& resolutions);
   void remove_connection(const Resolutions& resolutions, bool may_reconnect);
 
-  // NAME@IDENTITY, by the ids of a guest's attachments that may write. `ecvol-agent reclaim` reads them.
-  const std::map<std::string, std::string>& get_attached_volumes() const { return attached_volumes_; }
-  // Precedes the attachment's first use.
-  Status add_attachment(const nbd::AttachmentEntry& entry);
-  void remove_attachment(const nbd::AttachmentEntry& entry);
-
  private:
   using Bindings = std::map<std::string, NameBinding>;
 
@@ -53,7 +47,6 @@ class ProcessRecord {
   std::filesystem::path path_;
   nbd::HostIdentity host_;
   Bindings bindings_;  // By name.
-  std::map<std::string, std::string> attached_volumes_;
 };
 
 }  // namespace ecvol::agent

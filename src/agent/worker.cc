@@ -50,8 +50,7 @@ Task<Status> run_worker(ConfigurationSource source, Configuration configuration,
   if (!record.ok()) co_return record.status();
   configuration.host = record->get_host();
   Controllers controllers(source, std::move(configuration));
-  AttachmentTable attachments(controllers, *process, *record,
-                              std::filesystem::absolute(source.socket_path).parent_path());
+  AttachmentTable attachments(controllers, *process, std::filesystem::absolute(source.socket_path).parent_path());
   LocalExportProvider provider(controllers, attachments, *record);
   const Result<std::unique_ptr<NbdServer>> server = NbdServer::create(
       EventLoop::get_current(), provider,

@@ -16,10 +16,6 @@ const Attachment* find_writer_attachment(const AccessState& state, const AccessC
   return attachment == nullptr || attachment->is_read_only ? nullptr : attachment;
 }
 
-bool is_same_guest(const Attachment& first, const Attachment& second) {
-  return !first.guest.empty() && first.guest == second.guest;
-}
-
 template <typename Predicate>
 void close_connections(AccessState& state, AccessEffects& effects, Predicate predicate) {
   std::erase_if(state.connections, [&](const auto& entry) {
@@ -167,18 +163,6 @@ Result<AccessEffects> handle_event(const AccessState& state, const DetachEvent& 
   return effects;
 }
 
-Result<AccessEffects> handle_event(const AccessState& state, const ReclaimEvent& event) {
-  const Result<AttachmentList> destinations = list_destinations(state, event.source_id);
-  ECVOL_RETURN_IF_ERROR(destinations.status());
-  AccessEffects effects{.proposed_attachments = state.attachments};
-  for (Attachment& attachment : *effects.proposed_attachments) {
-    if (std::ranges::count(event.destination_ids, attachment.id) != 0 &&
-        find_attachment(*destinations, attachment.id) != nullptr)
-      attachment.state = AttachmentState::kRevoked;
-  }
-  return effects;
-}
-
 Result<AccessEffects> handle_event(AccessState& state, const HandshakeEvent& event) {
   ECVOL_CHECK(event.connection_id != 0 && !state.connections.contains(event.connection_id), event.connection_id);
   AccessEffects effects;
@@ -205,18 +189,16 @@ Result<AccessEffects> handle_event(AccessState& state, const FirstWriteEvent& ev
     if (connection.attachment_id.empty()) ECVOL_RETURN_IF_ERROR(check_no_holder(state, event.connection_id));
     // The write may be that of a dead client, or rest on outdated reads.
     if (event.has_foreign_write) return absl::AbortedError("another client has written since the handshake");
+    AttachmentList attachments = state.attachments;
+    for (Attachment& attachment : attachments) {
+      if (attachment.id == connection.attachment_id) break;
+      if (!attachment.is_read_only) attachment.state = AttachmentState::kRevoked;
+    }
+    if (attachments != state.attachments) return AccessEffects{.proposed_attachments = std::move(attachments)};
+    ECVOL_CHECK(std::ranges::none_of(state.connections, [&](const auto& other) {
+      return other.second.is_writer && other.first != event.connection_id;
+    }));
   }
-  const Attachment* const writer = find_writer_attachment(state, connection);
-  AttachmentList attachments = state.attachments;
-  for (Attachment& attachment : attachments) {
-    if (attachment.id == connection.attachment_id) break;
-    const bool is_superseded = !state.is_shared || (writer != nullptr && is_same_guest(attachment, *writer));
-    if (is_superseded && !attachment.is_read_only) attachment.state = AttachmentState::kRevoked;
-  }
-  if (attachments != state.attachments) return AccessEffects{.proposed_attachments = std::move(attachments)};
-  ECVOL_CHECK(state.is_shared || std::ranges::none_of(state.connections, [&](const auto& other) {
-                return other.second.is_writer && other.first != event.connection_id;
-              }));
   connection.is_writer = true;
   return AccessEffects();
 }
@@ -253,16 +235,6 @@ Result<AccessEffects> apply_access_event(AccessState& state, const AccessEvent& 
   check_proposal(state.attachments, *effects->proposed_attachments, std::get_if<DetachEvent>(&event));
   if (effects->proposed_attachments == state.attachments) effects->proposed_attachments.reset();
   return effects;
-}
-
-Result<AttachmentList> list_destinations(const AccessState& state, const std::string& source_id) {
-  const auto source = std::ranges::find(state.attachments, source_id, &Attachment::id);
-  AttachmentList destinations;
-  if (source == state.attachments.end()) return destinations;
-  if (!source->is_active()) return check_attachment(state, {.attachment_id = source_id});
-  std::copy_if(source + 1, state.attachments.end(), std::back_inserter(destinations),
-               [&](const Attachment& other) { return other.is_active_writer() && is_same_guest(other, *source); });
-  return destinations;
 }
 
 }  // namespace ecvol

@@ -56,12 +56,6 @@ struct DetachEvent {
   std::vector<std::string> attachment_ids;
   bool keeps_revoked = false;  // Their process still runs, and could attach again with its outdated caches.
 };
-// The source of a migration is about to be resumed. It names the destinations that list_destinations() has returned, so
-// that a delayed event cannot revoke the destination of a later migration.
-struct ReclaimEvent {
-  std::string source_id;
-  std::vector<std::string> destination_ids;
-};
 struct HandshakeEvent {
   uint64_t connection_id = 0;
   AccessConnection connection;
@@ -79,7 +73,7 @@ struct RepeatableEvent {
   std::map<std::string, bool> flags;
 };
 using AccessEvent = std::variant<LoadEvent, AttachEvent, EvictEvent, DetachEvent, HandshakeEvent, FirstWriteEvent,
-                                 CloseEvent, RepeatableEvent, ReclaimEvent>;
+                                 CloseEvent, RepeatableEvent>;
 
 struct AccessEffects {
   // Unless the list stays as it is: the one to store, and then to load.
@@ -95,9 +89,5 @@ struct AccessEffects {
 //   kResourceExhausted   the volume has kMaxAttachmentCount entries
 //   kAborted             the connection must be closed, so that a live client repeats its write on a new one
 Result<AccessEffects> apply_access_event(AccessState& state, const AccessEvent& event);
-
-// The later active attachments of the guest that has `source_id`. Fails with kFailedPrecondition if the source is
-// revoked, because its guest may have continued elsewhere.
-Result<AttachmentList> list_destinations(const AccessState& state, const std::string& source_id);
 
 }  // namespace ecvol

@@ -81,7 +81,7 @@ class VolumeAccess : public std::enable_shared_from_this<VolumeAccess> {
   void set_shared(bool is_shared);
   AttachmentList list_attachments() const;
 
-  // For an event that attaches, revokes or detaches. After kUnavailable or kAborted the change may still commit.
+  // For an AttachEvent, an EvictEvent or a DetachEvent. After kUnavailable or kAborted the change may still commit.
   // An eviction or a detachment whose `request_hash` the volume has recorded changes nothing (request_record.h).
   Task<Result<AccessEffects>> change_attachments(AccessEvent event, std::string request_hash = {});
   // Stores nothing. The caller has loaded the attachments in the term of the connection's volume handle.

@@ -109,25 +109,6 @@ Task<Result<AttachmentEntries>> detach_process(ExportProvider& provider, NbdClie
   co_return kept_entries;
 }
 
-Task<Result<AttachmentEntries>> reclaim_volume(ExportProvider& provider, NbdClientInfo client, ExportName export_name,
-                                               nbd::AttachmentRequest request) {
-  const Result<ExportProvider::ClientVolume> volume = co_await provider.find_client_volume(client, export_name);
-  ECVOL_CO_RETURN_IF_ERROR(volume.status());
-  const VolumeInfo& info = volume->info;
-  const Result<AttachmentList> destinations =
-      list_destinations({.volume_name = info.name, .attachments = info.attachments}, request.id);
-  ECVOL_CO_RETURN_IF_ERROR(destinations.status());
-  AttachmentEntries entries;
-  for (const Attachment& destination : *destinations) entries.push_back(make_entry(info, destination));
-  if (request.destination_ids.empty()) co_return entries;
-  if (!provider.get_policy()->has_write_right(client, info.name, info.attributes))
-    co_return make_error(ErrorCode::kPermissionDenied, "the client has no right to write volume {}", info.name);
-  // A repeated request also waits for the running writes of the destinations that it has revoked.
-  ReclaimEvent event{std::move(request.id), std::move(request.destination_ids)};
-  ECVOL_CO_RETURN_IF_ERROR((co_await volume->volume->get_access().change_attachments(std::move(event))).status());
-  co_return entries;
-}
-
 // The identity of the volume that `guest` uses as `name`. Empty if this set does not know it.
 Task<Result<std::string>> find_guest_volume(Controller& controller, std::string name, std::string guest) {
   const VolumeFilter may_matter = [&](const VolumeView& volume) {
@@ -304,10 +285,10 @@ Task<Result<AttachmentEntries>> run_agent_request(ExportProvider& provider, NbdC
   if (!export_name->snapshot_name.empty()) co_return absl::InvalidArgumentError("a snapshot has no attachments");
   if (request.operation == nbd::AttachmentOperation::kAttach)
     co_return co_await attach_process(provider, std::move(client), *export_name, std::move(request));
-  const auto operation = request.operation == nbd::AttachmentOperation::kReclaim ? reclaim_volume : detach_process;
-  Result<AttachmentEntries> entries = co_await operation(provider, std::move(client), *export_name, std::move(request));
-  if (absl::IsNotFound(entries.status())) co_return AttachmentEntries();
-  co_return entries;
+  Result<AttachmentEntries> kept_entries =
+      co_await detach_process(provider, std::move(client), *export_name, std::move(request));
+  if (absl::IsNotFound(kept_entries.status())) co_return AttachmentEntries();
+  co_return kept_entries;
 }
 
 Task<Result<VolumeAttachment>> attach_manually(ExportProvider& provider, std::string volume_name, std::string label,

@@ -18,7 +18,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(NameUse, {{NameUse::kNone, "none"},
 namespace {
 
 // Indexed by AttachmentOperation.
-constexpr std::array<std::string_view, 5> kOperationNames = {"attach", "detach", "list", "find", "reclaim"};
+constexpr std::array<std::string_view, 4> kOperationNames = {"attach", "detach", "list", "find"};
 
 std::string format_document(const nlohmann::json& document) {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -81,7 +81,6 @@ std::string encode_attachment_request(const AttachmentRequest& request) {
   }
   if (request.operation == AttachmentOperation::kFind) document["is_only_set"] = request.is_only_set;
   if (request.operation == AttachmentOperation::kDetach) document["keeps_revoked"] = request.keeps_revoked;
-  if (request.operation == AttachmentOperation::kReclaim) document["destination_ids"] = request.destination_ids;
   if (request.operation == AttachmentOperation::kAttach) {
     document["name_use"] = request.name_use;
     document["is_incoming"] = request.is_incoming;
@@ -111,7 +110,6 @@ Result<AttachmentRequest> decode_attachment_request(std::string_view data) {
     request.name_use = document.value("name_use", NameUse::kNone);
     request.is_only_set = document.value("is_only_set", false);
     request.keeps_revoked = document.value("keeps_revoked", false);
-    request.destination_ids = document.value("destination_ids", std::vector<std::string>());
   } catch (const nlohmann::json::exception& exception) {
     return make_error(ErrorCode::kInvalidArgument, "malformed attachment request: {}", exception.what());
   }

@@ -24,7 +24,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/status.h"
 #include "nbd/protocol.h"
@@ -106,9 +105,6 @@ enum class AttachmentOperation : uint8_t {
   // Returns an entry without an id, or none if the client has no such volume. It fails instead if `process` or `guest`
   // may still be using an earlier volume by that name, or if a damaged catalog may hide the name.
   kFind,
-  // Revokes `destination_ids` for the migration's source `id`, and returns the destinations that were active before.
-  // It fails if the source is revoked.
-  kReclaim,
 };
 
 // What the NAME of NAME@IDENTITY in an `attach` means to its process.
@@ -124,7 +120,7 @@ struct AttachmentRequest {
   AttachmentOperation operation = AttachmentOperation::kList;
   HostIdentity host;
   std::string volume;  // NAME[@IDENTITY], except for kList.
-  // An existing entry, or kAttachmentIdLength random hexadecimal digits, whose prefix is the id of a new entry.
+  // The entry to detach, or kAttachmentIdLength random hexadecimal digits, whose prefix is the id of a new entry.
   // So a repeated `attach` still tells whether the entry is older than the request.
   std::string id;
   ProcessIdentity process;  // For kAttach and kFind. Release 5.0.0 sends none with the latter.
@@ -135,8 +131,7 @@ struct AttachmentRequest {
   bool is_read_only = false;  // The process will not write, and needs only the right to read `volume`.
   NameUse name_use = NameUse::kNone;
   bool is_only_set = false;  // For kFind: no other set is asked, so an absent volume is an error, and a backup counts.
-  bool keeps_revoked = false;                  // For kDetach: the process still runs, so a revoked entry stays.
-  std::vector<std::string> destination_ids{};  // For kReclaim.
+  bool keeps_revoked = false;  // For kDetach: the process still runs, so a revoked entry stays.
 };
 
 struct AttachmentEntry {

@@ -16,7 +16,6 @@ from urllib.parse import urlsplit
 from harness import BIN_DIRECTORY, Cluster, run_program, wait_until
 
 AGENT = BIN_DIRECTORY / "ecvol-agent"
-LOCK_DRIVER = BIN_DIRECTORY.parent / "lock-driver/ecvol.so"
 # Evaluates each input line, and prints its value or libnbd's error.
 CLIENT_PROGRAM = """
 import nbd, os, sys

@@ -13,7 +13,6 @@ def check_agent_package(root):
     assert {path for path in files if path.startswith("/usr/bin")} == {"/usr/bin/ecvol-agent"}
     assert {f"/usr/lib/systemd/system/ecvol-agent@.{kind}" for kind in ("service", "socket")} <= files
     assert os.access(root / "etc/libvirt/hooks/qemu.d/ecvol", os.X_OK)
-    assert len(list(root.glob("usr/lib/*/libvirt/lock-driver/ecvol.so"))) == 1
     run_program(root / "usr/bin/ecvol-agent", "--listen", "default.sock", "--config", root / "etc/ecvol/agent.toml",
                 "--check-config")
     page = gzip.decompress((root / "usr/share/man/man1/ecvol-agent.1.gz").read_bytes()).decode().replace("\\-", "-")

@@ -60,7 +60,6 @@ def test_confined_guest_runs_through_an_upgrade_and_is_detached_after_a_reboot(c
     host.run_command(f'virsh define /dev/stdin <<<"{definition}"')
     host.run_command(f"dpkg --install /agent.deb && sed -i s/127.0.0.1/{NBD_PROXY_HOST}/ /etc/ecvol/agent.toml")
     host.run_command("systemctl enable --now ecvol-agent@default")
-    host.run_command("""echo 'lock_manager = "ecvol"' >>/etc/libvirt/qemu.conf && systemctl restart libvirtd""")
     host.run_command("virsh start vm1")
     # Debian 12's kernel does not check connections to Unix sockets, so only the profile's text shows the rule.
     host.run_command("apparmor_parser --preprocess /etc/apparmor.d/libvirt/libvirt-$(virsh domuuid vm1) | "
@@ -68,10 +67,6 @@ def test_confined_guest_runs_through_an_upgrade_and_is_detached_after_a_reboot(c
     assert "(enforce)" in host.run_command("cat /proc/$(cat /run/libvirt/qemu/vm1.pid)/attr/current")
     write_value(1)
     entries = list_attachments()
-
-    # The confined libvirtd runs the lock driver's commands. The migration fails, because the destination is this host.
-    host.run_command("! virsh migrate --live vm1 qemu:///system && ls /run/ecvol-agent/outgoing.*")
-    host.run_command("virsh suspend vm1 && virsh resume vm1 && ! ls /run/ecvol-agent/outgoing.*")
 
     main_process_command = "systemctl show --property MainPID ecvol-agent@default"
     listener = host.run_command(main_process_command)
@@ -92,4 +87,3 @@ def test_confined_guest_runs_through_an_upgrade_and_is_detached_after_a_reboot(c
     host = boot_host()
     wait_until(lambda: not list_attachments(), "the sweep")
     host.run_command("dpkg --purge ecvol-agent && ! grep ecvol /etc/apparmor.d/local/abstractions/libvirt-qemu")
-    host.run_command("systemctl restart libvirtd && virsh list")

@@ -20,7 +20,6 @@ pytestmark = pytest.mark.skipif("ECVOL_GUEST_IMAGE" not in os.environ, reason="r
 
 VOLUMES = {"vda": "vm1-root", "vdb": "data", "vdc": "private"}
 MIGRATE = SECTIONS["Migrate a running guest"]
-MIGRATE_PAUSED = MIGRATE.replace("--live", "--live --suspend")
 FINISH_PROCEDURE = 306  # REMOTE_PROC_DOMAIN_MIGRATE_FINISH3_PARAMS
 # Runs FAULT before step number FAILED_STEP. That step is skipped and fails if FAULT fails.
 STEP_FUNCTIONS = """
@@ -42,15 +41,10 @@ def clusters(start_cluster):
 
 
 @pytest.fixture
-def has_lock_driver():
-    return True
-
-
-@pytest.fixture
-def hosts(clusters, work_directory, has_lock_driver):
+def hosts(clusters, work_directory):
     """The guest runs on the first, with a raw, a qcow2 and a LUKS disk."""
     run_program("qemu-img", "create", "-f", "qcow2", work_directory / "debian.qcow2", "16M")
-    with run_vm_hosts(work_directory, clusters, has_lock_driver=has_lock_driver) as started_hosts:
+    with run_vm_hosts(work_directory, clusters) as started_hosts:
         host = started_hosts[0]
         host.run_commands(SECTIONS["Provision from an image"].replace("2GiB", "64MiB"))
         host.run_section("Put a qcow2 image on a volume")
@@ -148,7 +142,7 @@ def test_paused_guest_grows_unless_it_has_not_run_since_its_migration(hosts):
     hosts[0].run_commands("virsh suspend vm1")
     for target, name in VOLUMES.items():
         hosts[0].run_commands(f"ecvol volume resize {name} --size 160MiB && ecvol-agent grow vm1 {target}")
-    hosts[0].run_commands(MIGRATE_PAUSED)
+    hosts[0].run_commands(MIGRATE.replace("virsh resume vm1", "true"))
     for target, name in VOLUMES.items():
         result = hosts[1].try_commands(f"ecvol volume resize {name} --size 192MiB && ecvol-agent grow vm1 {target}")
         assert result.returncode == 1 and "virsh resume vm1" in result.stdout
@@ -243,59 +237,25 @@ def interrupt_migration(hosts, command, is_request_late=False):
         assert migration.result().returncode != 0
 
 
-@pytest.mark.parametrize("command, is_request_late", [(MIGRATE, False), (MIGRATE, True), (MIGRATE_PAUSED, False),
-                                                      (MIGRATE.replace("--live", "--live --p2p"), False)],
-                         ids=["lost_reply", "late_request", "suspend", "p2p"])
-def test_resumed_source_revokes_a_destination_that_has_not_written(clusters, hosts, command, is_request_late):
-    hosts[0].run_commands("move_disk private vdc")
+@pytest.mark.parametrize("is_request_late", [False, True])
+def test_only_the_source_runs_after_the_loss_of_the_last_reply(hosts, is_request_late):
     write_disks(hosts[0], 1)
-    with interrupt_migration(hosts, command, is_request_late):
-        assert is_request_late or send_request(hosts[1], "vda", "read -P 1 0 1M")
-    assert hosts[0].get_guest_state() == "running"
+    with interrupt_migration(hosts, MIGRATE, is_request_late):
+        assert hosts[1].get_guest_state() == "paused"
+    assert [host.get_guest_state() for host in hosts] == ["running", "paused"]
     write_disks(hosts[0], 2)
-    if is_request_late or command == MIGRATE_PAUSED:
-        # QEMU cannot activate the qcow2 image.
-        assert hosts[1].try_commands("virsh resume vm1").returncode != 0
-        assert "running" not in hosts[1].run_commands("virsh list")
-    else:
-        for target in ("vda", "vdc"):
-            assert not send_request(hosts[1], target, "read 0 1M") and not send_request(hosts[1], target, "write 0 1M")
+    hosts[1].run_commands("virsh destroy vm1")
     verify_disks(hosts[0], 2)
 
 
-def test_source_stays_paused_if_its_destination_has_written(hosts):
-    write_disks(hosts[0], 1)
-    with interrupt_migration(hosts, MIGRATE):
-        assert send_request(hosts[1], "vdc", "write -f -P 1 0 1M")
-    assert hosts[0].get_guest_state() == "paused"
-    assert "volume private was taken from" in hosts[0].try_commands("virsh resume vm1").stdout
-    verify_disks(hosts[1], 1)
-    write_disks(hosts[1], 2)
-
-
-def test_source_is_resumed_after_the_death_of_its_destination_and_a_controller_restart(clusters, hosts):
-    write_disks(hosts[0], 1)
-    with ThreadPoolExecutor() as pool, interrupt_migration(hosts, MIGRATE):
-        hosts[1].agents[0].kill_processes()
-        hosts[1].run_commands("virsh destroy vm1")
-        clusters[0].run_verb("kill", "controller")
-        restart = pool.submit(lambda: (
-            wait_until(lambda: "ecvol-agent reclaim" in run_program("ps", "-eo", "args").stdout, "the reclaim"),
-            clusters[0].run_verb("restart", "controller")))
-    restart.result()
-    assert hosts[0].get_guest_state() == "running"
-    verify_disks(hosts[0], 1)
-    write_disks(hosts[0], 2)
-
-
-@pytest.mark.parametrize("has_lock_driver", [False])
-def test_migration_without_the_lock_driver_needs_suspend(clusters, hosts):
-    assert "--suspend" in hosts[0].try_commands(MIGRATE).stdout
+def test_migration_of_a_guest_with_volumes_needs_suspend(hosts):
+    unsafe_command = MIGRATE.replace("--suspend", "").replace("virsh resume vm1", "true")
+    assert "--suspend" in hosts[0].try_commands(unsafe_command).stdout
     assert hosts[0].get_guest_state() == "running"
     write_disks(hosts[0], 1)
-    hosts[0].run_commands(f"{MIGRATE_PAUSED}virsh resume vm1")
+    hosts[0].run_commands(MIGRATE)
     verify_disks(hosts[1], 1)
-    hosts[1].run_commands(f"virsh destroy vm1 && virsh undefine vm1 && virsh create vm1.xml && {MIGRATE}")
+    hosts[1].run_commands(f"virsh destroy vm1 && virsh undefine vm1 && virsh create vm1.xml && {unsafe_command}")
 
 
 def test_idle_guest_migrates_back_and_forth_across_a_restart(clusters, hosts):
@@ -323,7 +283,7 @@ def test_guest_with_a_manual_attachment_migrates_to_the_agent(clusters, hosts, w
             + "".join(f"<arg value='{word}'/>" for word in words) + "</commandline></domain>"))
     hosts[0].run_commands("virsh destroy vm1 && virsh define direct.xml && virsh start vm1")
     assert send_request(hosts[0], "vda", "write -P 1 0 1M")
-    hosts[0].run_commands(MIGRATE_PAUSED.replace("--live", "--live --xml agent.xml") + "virsh resume vm1")
+    hosts[0].run_commands(MIGRATE.replace("--live", "--live --xml agent.xml"))
     assert send_request(hosts[1], "vda", "write -P 2 1M 1M")
     cluster.run_admin("volume", "detach", "old", "--attachment", "vm1")
     assert send_request(hosts[1], "vda", "read -P 1 0 1M") and send_request(hosts[1], "vda", "read -P 2 1M 1M")

@@ -15,7 +15,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from agent import AGENT, LOCK_DRIVER, Agent, format_controller_arguments
+from agent import AGENT, Agent, format_controller_arguments
 from harness import BIN_DIRECTORY, REPOSITORY, Cluster, check_logs, run_program, wait_until
 
 PAGE_NAMES = ("vm-hosts.md", "snapshots.md", "backups.md", "clones.md", "images.md")
@@ -46,35 +46,24 @@ FUNCTIONS = "set -o pipefail\n" + "".join(
 class VmHost:
     """The guide's commands run in the parent of `directory`, which all hosts share."""
 
-    def __init__(self, directory: Path, clusters: list[Cluster], stack: ExitStack, has_lock_driver: bool) -> None:
+    def __init__(self, directory: Path, clusters: list[Cluster], stack: ExitStack) -> None:
         self.directory, self.home = directory, directory.with_suffix(".home")
         self.agents = []
-        configuration = ""
         for name, cluster in zip(("default", "other"), clusters):
             arguments = ["--socket-mode=0666", *format_controller_arguments(cluster)]
             self.agents.append(Agent(directory, arguments, name=name))
             stack.callback(self.agents[-1].kill_processes)
-            addresses = [urlsplit(controller["uri"]).netloc for controller in cluster.controllers]
-            configuration += f"[sockets.{name}]\ncontrollers = {addresses}\n"
-            # The lock driver reads the records as libvirtd's user, which is root on a real host.
-            wait_until((directory / f"{name}.sock.sets").exists, "the agent's directories")
-            (directory / f"{name}.sock.workers").chmod(0o755)
         directory.chmod(0o777)
         for name in ("libvirt", "etc/hooks/qemu.d", "bin"):
             (self.home / name).mkdir(parents=True)
         shutil.copy(REPOSITORY / "packaging/agent/libvirt-hook", self.home / "etc/hooks/qemu.d/ecvol")
-        for path in (AGENT, LOCK_DRIVER):
-            shutil.copy(path, self.home / "bin")
-        (self.home / "agent.toml").write_text(configuration)
+        shutil.copy(AGENT, self.home / "bin")
         (self.home / "libvirt/libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
         # The daemons of parallel tests would all choose the first port of the default range.
         (self.home / "libvirt/qemu.conf").write_text(
-            f'stdio_handler = "file"\nmax_core = 0\nmigration_port_min = {random.randrange(22000, 32000)}\n'
-            + ('lock_manager = "ecvol"\n' if has_lock_driver else ""))
+            f'stdio_handler = "file"\nmax_core = 0\nmigration_port_min = {random.randrange(22000, 32000)}\n')
         run_program("chown", "-R", "nobody", self.home)
         variables = {key: str(self.home) for key in ("HOME", "XDG_CONFIG_HOME", "XDG_RUNTIME_DIR", "XDG_CACHE_HOME")}
-        variables |= {"LIBVIRT_LOCK_MANAGER_PLUGIN_DIR": f"{self.home}/bin",
-                      "ECVOL_AGENT_CONFIG": f"{self.home}/agent.toml"}
         # As root, libvirtd would be the machine's system daemon.
         self.daemon = subprocess.Popen(
             ["unshare", "--mount", "sh", "-ec", f"mount -t tmpfs tmpfs /run; mkdir /run/ecvol-agent /run/libvirt; "
@@ -121,13 +110,12 @@ class VmHost:
 
 
 @contextmanager
-def run_vm_hosts(directory: Path, clusters: list[Cluster], devices: str = "",
-                 has_lock_driver: bool = True) -> Iterator[list[VmHost]]:
+def run_vm_hosts(directory: Path, clusters: list[Cluster], devices: str = "") -> Iterator[list[VmHost]]:
     """Starts host1 and host2, which are each other's OTHER_HOST, and writes vm1.xml."""
     directory.chmod(0o777)
     (directory / "vm1.xml").write_text(DOMAIN.format(uuid=uuid.uuid4(), devices=devices))
     with ExitStack() as stack:
-        hosts = [VmHost(directory / name, clusters, stack, has_lock_driver) for name in ("host1", "host2")]
+        hosts = [VmHost(directory / name, clusters, stack) for name in ("host1", "host2")]
         for host, other_host in zip(hosts, reversed(hosts)):
             host.variables |= {"OTHER_HOST": other_host.uri,
                                "OTHER_HOST_ADDRESS": str(urlsplit(clusters[0].uri).hostname)}

@@ -4,6 +4,7 @@
 
 #include "attachment/name_rule.h"
 #include "simulator/attachment_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -252,49 +253,14 @@ TEST_F(AttachmentTraceTest, WriteOfTheSourceDuringItsRevocationClosesTheDestinat
   EXPECT_TRUE(set.wait_for_result(source_write).ok());
 }
 
-// libvirt's lock driver sends the event. journal/bugs/resumed-source-of-a-migration.md
+// The rule's assumption: the controller cannot see the switch-over. journal/bugs/resumed-source-of-a-migration.md
 TEST_F(AttachmentTraceTest, ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead) {
-  const Result<std::string> source_id = start_guest(1);
-  const Result<std::string> destination_id = start_destination(2);
-  ServedConnection& destination = connect(destination_id);
+  ServedConnection& source = connect(start_guest(1));
+  ServedConnection& destination = connect(start_destination(2));
   ASSERT_EQ(set.read_value(destination), Result<uint64_t>(0));
-  ASSERT_TRUE(set.run_change(ReclaimEvent{*source_id, {*destination_id}}).ok());
-  EXPECT_TRUE(set.write_value(connect(source_id), 1).ok());
-  EXPECT_FALSE(set.read_value(destination).ok());
-  set.fail_over();
-  EXPECT_TRUE(is_refused(set.open_connection(*destination_id)));
-}
-
-TEST_F(AttachmentTraceTest, EitherTheReclaimOrTheFirstWriteOfTheDestinationSucceeds) {
-  std::set<bool> outcomes;
-  for (const Duration delay : {-20ms, -1ms, 0ms, 1ms, 20ms}) {
-    const Result<std::string> source_id = start_guest(1);
-    const Result<std::string> destination_id = start_destination(2);
-    ServedConnection& destination = connect(destination_id);
-    const ReclaimEvent event{*source_id, {*destination_id}};
-    set.delay_commits(5ms);
-    PendingResult<Status> write = delay < 0ms ? nullptr : set.start_write(destination, 1);
-    PendingResult<Result<AccessEffects>> reclaim = delay < 0ms ? set.start_change(event) : nullptr;
-    set.run_for(std::chrono::abs(delay));
-    if (write == nullptr) write = set.start_write(destination, 1);
-    if (reclaim == nullptr) reclaim = set.start_change(event);
-    const bool has_reclaimed = set.wait_for_result(reclaim).ok();
-    EXPECT_NE(set.wait_for_result(write).ok(), has_reclaimed);
-    EXPECT_EQ(set.open_connection(*source_id).ok(), has_reclaimed);
-    EXPECT_NE(set.open_connection(*destination_id).ok(), has_reclaimed);
-    outcomes.insert(has_reclaimed);
-    ASSERT_TRUE(set.run_change(DetachEvent{{*source_id, *destination_id}}).ok());
-  }
-  EXPECT_EQ(outcomes.size(), 2U);
-}
-
-TEST_F(AttachmentTraceTest, DelayedReclaimRevokesNoLaterDestination) {
-  const Result<std::string> source_id = start_guest(1);
-  const Result<std::string> first_id = start_destination(2);
-  ASSERT_TRUE(set.run_change(DetachEvent{{*first_id}}).ok());
-  const Result<std::string> second_id = start_destination(3);
-  ASSERT_TRUE(set.run_change(ReclaimEvent{*source_id, {*first_id}}).ok());
-  EXPECT_TRUE(set.write_value(connect(second_id), 1).ok());
+  std::ignore = set.write_value(source, 1);
+  const Result<uint64_t> value = set.read_value(destination);
+  expect_known_bug("the block has changed", [&] { EXPECT_NE(value, Result<uint64_t>(1)) << "the block has changed"; });
 }
 
 }  // namespace

@@ -50,7 +50,6 @@ std::vector<AccessEvent> list_events(const AccessState& state) {
     events.insert(events.end(), {EvictEvent{{{id}}}, DetachEvent{{id}}, DetachEvent{{id}, /*keeps_revoked=*/true}});
     connections.push_back({id, "a"});
   }
-  events.insert(events.end(), {ReclaimEvent{"id1", {"id2"}}, ReclaimEvent{"id2", {"id1", "label"}}});
   // A commit that had timed out.
   if (state.attachments.empty()) events.emplace_back(LoadEvent{"db", state.is_shared, {make_attachment(1, "guest")}});
   for (const uint64_t id : {1, 2}) {
@@ -93,9 +92,6 @@ void check_transition(const AccessState& before, const AccessEvent& event, const
     ASSERT_NE(after.connections.contains(id), std::ranges::count(effects->closed_connection_ids, id) == 1);
   const auto* const write = std::get_if<FirstWriteEvent>(&event);
   ASSERT_FALSE(write != nullptr && write->has_foreign_write && !before.is_shared);
-  if (const auto* const reclaim = std::get_if<ReclaimEvent>(&event)) {
-    ASSERT_EQ(list_destinations(after, reclaim->source_id), Result<AttachmentList>(AttachmentList()));
-  }
   check_state(after);
 }
 
@@ -198,25 +194,6 @@ TEST_F(AccessRuleCaseTest, SharedVolumeAdmitsEveryWriterUpToTheLimit) {
   EXPECT_TRUE(absl::IsResourceExhausted(run_event(state, AttachEvent{make_attachment(99, "")}).status()));
   EXPECT_TRUE(run_event(state, HandshakeEvent{99, {"", "a"}}).ok() && run_event(state, FirstWriteEvent{99}).ok());
   EXPECT_THAT(run_event(state, EvictEvent{{{"id2"}}})->closed_connection_ids, ElementsAre(2));
-}
-
-TEST_F(AccessRuleCaseTest, MigrationOnASharedVolumeRevokesOnlyItsOwnGuest) {
-  state.is_shared = true;
-  const auto list_active_flags = [&] {
-    std::vector<bool> flags;
-    for (const Attachment& attachment : state.attachments) flags.push_back(attachment.is_active());
-    return flags;
-  };
-  const AttachmentList attachments = {make_attachment(1, "guest"), make_attachment(2, "other"), make_attachment(3, ""),
-                                      make_attachment(4, "guest")};
-  const ReclaimEvent reclaim{"id1", {"id2", "id3", "id4"}};
-  state.attachments = attachments;
-  ASSERT_TRUE(run_event(state, reclaim).ok());
-  EXPECT_THAT(list_active_flags(), ElementsAre(true, true, true, false));
-  state.attachments = attachments;
-  ASSERT_TRUE(run_event(state, HandshakeEvent{1, {"id4", "a"}}).ok() && run_event(state, FirstWriteEvent{1}).ok());
-  EXPECT_THAT(get_refusal(reclaim), HasSubstr("was taken from"));
-  EXPECT_THAT(list_active_flags(), ElementsAre(false, true, true, true));
 }
 
 TEST_F(AccessRuleCaseTest, AttachByANameThatTheVolumeHasLostFails) {

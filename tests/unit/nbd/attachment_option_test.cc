@@ -12,7 +12,6 @@ TEST(AttachmentOptionTest, RequestsAndEntriesSurviveEncoding) {
       {.operation = AttachmentOperation::kList, .host = host},
       {.operation = AttachmentOperation::kDetach, .host = host, .volume = "disk@set:1", .id = "00ff"},
       {.operation = AttachmentOperation::kDetach, .host = host, .keeps_revoked = true},
-      {.operation = AttachmentOperation::kReclaim, .host = host, .id = "00ff", .destination_ids = {"11", "22"}},
       {.operation = AttachmentOperation::kFind, .host = host, .process = process, .guest = "uuid", .is_only_set = true},
       {.operation = AttachmentOperation::kAttach,
        .host = host,
