@@ -1,6 +1,8 @@
 // Small journal records are erasure-coded on local drives.
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "engine/journal/fragment.h"
 #include "simulator/test_set.h"
 
@@ -41,6 +43,44 @@ TEST(RecordWidthTest, WritesFewerJournalBlocksForEachRequest) {
     set.get_cluster().remove_last_observer();
   }
   EXPECT_LT(block_counts[1], 0.8 * block_counts[0]);
+}
+
+// Within one destage_delay the load causes no home write, so only one drive has an outstanding one.
+TEST(FragmentPlacementTest, AvoidsADriveWithOutstandingHomeWritesUntilTheOtherJournalsAreHalfFull) {
+  ClusterOptions options = make_options(true);
+  options.engine.io_timeout = 30s;
+  options.engine.absence_timeout = 10s;
+  options.engine.destage_delay = 1s;
+  TestSet set(options);
+  VolumeModel& volume = set.create_volume("volume", 192 * kBlockSize);
+  set.fill_volume(volume);
+  set.wait_until_destaged();
+  set.run_for(1s);
+  SimulatedDisk& busy_disk = set.get_disk(set.find_home(volume, 0).member_index);
+  bool is_home_write_outstanding = false;
+  busy_disk.set_delay_function([&](const OperationInfo& operation) -> Duration {
+    const bool is_home_write = operation.is_write() && set.is_in_volume_area(operation);
+    return is_home_write && !std::exchange(is_home_write_outstanding, true) ? 1s : 0s;
+  });
+  set.require_ok(set.write_blocks(volume, 0));
+  while (!is_home_write_outstanding) set.run_for(1ms);
+
+  std::map<const SimulatedDisk*, uint64_t> block_counts;
+  set.get_cluster().add_observer([&](SimulatedDisk& disk, const OperationInfo& operation) {
+    if (set.is_data_record_write(operation)) block_counts[&disk] += operation.block_count;
+  });
+  set.start_load(32, 20us);
+  for (int step = 0; step < 900 && !block_counts.contains(&busy_disk); ++step) set.run_for(1ms);
+  set.get_cluster().remove_last_observer();
+  EXPECT_EQ(set.stop_load().error_count, 0);
+  EXPECT_EQ(block_counts.erase(&busy_disk), 1);
+  EXPECT_EQ(block_counts.size(), 11);
+  const uint64_t journal_block_count = options.format.segment_count * options.format.segment_size / kBlockSize;
+  for (const auto& [disk, block_count] : block_counts) {
+    EXPECT_GT(block_count, journal_block_count / 4) << disk->get_name();
+    EXPECT_LT(block_count, journal_block_count * 5 / 8) << disk->get_name();
+  }
+  set.verify_set();
 }
 
 // Version 2.0.0 wrote such segments.

@@ -7,7 +7,8 @@
 namespace ecvol {
 namespace {
 
-// A stream's narrow groups go to one subset of the members for this long, and the lanes spread over the subsets.
+// On a network, a stream's narrow groups go to one subset of the members for this long, and the lanes spread over the
+// subsets.
 constexpr Duration kPlacementInterval = 8ms;
 // From this size on, the bytes of a group cost more than its messages, and it takes the largest width.
 constexpr uint32_t kMinFullWidthBlockCount = 48;
@@ -18,6 +19,11 @@ constexpr Duration kMaxRetryInterval = 20ms;
 
 BitMask get_responsive_members(const Channels& channels, TimePoint now) {
   return channels.get_responsive_members(now, channels.get_hedge_delay());
+}
+
+uint64_t get_outstanding_home_bytes(const SlotStatistics& statistics) {
+  const uint64_t answered_bytes = statistics.answered_home_bytes;  // Loaded first, so the difference is not negative.
+  return statistics.submitted_home_bytes - answered_bytes;
 }
 
 // Whether the header block has space for a slice at this width.
@@ -215,19 +221,40 @@ void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint 
   }
 }
 
+// A record waits for its slowest fragment, and on a local drive that is mostly one behind a round of home writes. So the
+// member with the fewest outstanding home bytes comes first, unless over half of its journal is in use. Equal members
+// take turns from `first_member` on (journal/fragment-placement.md).
+uint32_t FragmentWriter::choose_member(BitMask candidates, uint32_t first_member, bool is_local) const {
+  const Layout& layout = context_.layout;
+  const BitMask wrapped = BitMask::make_prefix(first_member);
+  std::optional<uint32_t> best_member;
+  std::pair<uint32_t, uint64_t> best_cost;
+  for (const BitMask members : {candidates - wrapped, candidates & wrapped}) {
+    for (const uint32_t member : members) {
+      if (!is_local) return member;
+      const std::pair cost(std::max(space_.get_used_segment_count(member), layout.segment_count / 2),
+                           get_outstanding_home_bytes(sessions_.get_statistics(member)));
+      if (!best_member || cost < best_cost) std::tie(best_member, best_cost) = std::pair(member, cost);
+    }
+  }
+  return best_member.value();
+}
+
 bool FragmentWriter::try_send_fragment(Group& group, uint32_t index, BitMask candidates, TimePoint now) {
   const uint32_t member_count = context_.layout.get_member_count();
   FragmentHeader& header = group.header;
   candidates = candidates - group.used_members;
   if (candidates.is_empty()) return false;
-  const bool is_narrow = 2 * group.fragments.size() <= member_count;
+  const bool is_local = channels_.are_members_local();
+  const bool is_narrow = !is_local && 2 * group.fragments.size() <= member_count;
   const uint32_t first_member =
       is_narrow ? (now.time_since_epoch() / kPlacementInterval + stream_ / 2) * group.fragments.size() % member_count
                 : next_member_;
   std::optional<FragmentPlacement> placement;
-  for (uint32_t step = 0; step < member_count && !placement; ++step) {
-    const uint32_t member = (first_member + step) % member_count;
-    if (candidates.contains(member)) placement = space_.place_fragment(member, header, group.options.segment_floor);
+  while (!placement && !candidates.is_empty()) {
+    const uint32_t member = choose_member(candidates, first_member, is_local);
+    candidates.erase(member);
+    placement = space_.place_fragment(member, header, group.options.segment_floor);
   }
   if (!placement) return false;
   if (!is_narrow) next_member_ = (placement->member + 1) % member_count;

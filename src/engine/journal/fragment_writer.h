@@ -69,6 +69,7 @@ class FragmentWriter {
   void encode_group(Group& group) const;
   Task<> encode_on_helper(Group& group);
   void send_fragments(Group& group, BitMask responsive, TimePoint now);
+  uint32_t choose_member(BitMask candidates, uint32_t first_member, bool is_local) const;
   bool try_send_fragment(Group& group, uint32_t index, BitMask candidates, TimePoint now);
   // Whether the group tolerates p losses, so that it can do without its remaining fragment.
   bool has_required_fragments(const Group& group) const {

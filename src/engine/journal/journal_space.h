@@ -102,6 +102,9 @@ class JournalSpace final : public JournalTracker {
   bool can_space_increase() const;
   // Whether fewer than k members have half of their segments above `floor` free.
   bool is_half_full(uint32_t floor) const;
+  uint32_t get_used_segment_count(uint32_t member) const {
+    return context_.layout.segment_count - members_[member].free_count;
+  }
   // The destage batches whose home writes are in progress.
   alignas(64) std::atomic<uint32_t> unsettled_batch_count = 0;
 
