@@ -44,6 +44,15 @@ Stalls of the threads set those p99s: the healthy ones were 1.0 and 2.5 ms. Two 
 
 The rule fills the journals unevenly, and admission needs space on k members. So above half of a journal, the emptier member comes first.
 
+The final code and its parent then ran alternately on Zen 3, three times each. The host withheld 1.8 to 5.4 CPUs, so **these runs confirm no gain and exclude no small loss.** Each read all blocks back, and none was wrong.
+
+| | Before | After |
+|---|---|---|
+| Uniform: GB/s; write p99, ms | 0.55, 0.49, 0.28; 6.6, 37, 11 | 0.66, 0.45, 0.70; 13, 86, 8.7 |
+| Skewed | 0.35, 0.29, 0.44; 14, 66, 7.1 | 0.30, 0.36, 0.76; 29, 7.6, 6.0 |
+| Sustained writes/s, thousands | 219, 280, 312 | 174, 298, 309 |
+| Sequential write, GB/s | 2.6, 3.2, 3.8 | 2.3, 4.0, 3.3 |
+
 ## Not kept: other uses of idle threads
 
 The same two runs, each variant with the new rule. A cell has the client's write p50 and p90 in µs, and the windows' writes relative to the first row.
