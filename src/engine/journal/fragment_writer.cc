@@ -221,9 +221,9 @@ void FragmentWriter::send_fragments(Group& group, BitMask responsive, TimePoint 
   }
 }
 
-// A record waits for its slowest fragment, and on a local drive that is mostly one behind a round of home writes. So the
-// member with the fewest outstanding home bytes comes first, unless over half of its journal is in use. Equal members
-// take turns from `first_member` on (journal/fragment-placement.md).
+// A record waits for its slowest fragment, and on a local drive that is mostly one behind a round of home writes. So
+// the member with the fewest outstanding home bytes comes first, unless over half of its journal is in use. Equal
+// members take turns from `first_member` on (journal/fragment-placement.md).
 uint32_t FragmentWriter::choose_member(BitMask candidates, uint32_t first_member, bool is_local) const {
   const Layout& layout = context_.layout;
   const BitMask wrapped = BitMask::make_prefix(first_member);
