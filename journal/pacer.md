@@ -185,3 +185,18 @@ No rebuild here lasted for more than 7 s, so only `PacerShareTest` shows the sha
 
 **The latency target is what stands in the main job's way on a busy host.** With under one withheld CPU the rebuild ran at about a third of its quiet rate, before and after. A probable cause, not traced: the rule for the slowest 2% of the requests
 blames the rebuild for a tail that the baseline has too. Subtracting the baseline's own share of such requests has not been tried.
+
+## The cost of the raised share
+
+A fixed ratio of 1.25 [sustained the saturation of a link](bugs/raised-share-sustains-saturation.md). If a byte of a window displaces c bytes of the tenants, a ratio of 0.5 / c gives the rebuild a third of the scarce resource.
+The pacer measures c as the tenants' loss over the windows' gain, while it raises the ratio by 0.75 for a second. A simulated link of 25 MB/s, which carries 385 writes/s without a rebuild, three seeds each:
+
+| Variant | Writes/s of an offered 260 | Rebuild's part of the link | Verdict |
+|---|---|---|---|
+| The fixed ratio | 141 to 147 | 0.60 to 0.68 | |
+| A backlog counts as saturation only once it throttles writes | The same, about a second later | The same | No gain. Queued requests also start the saturation. |
+| One measurement, repeated after 10 s only if it lowered the ratio | 180 to 211 | 0.40 to 0.51 | A reference from a slower link was never replaced. One from a filling cache left the rebuild 0.25 to 0.29 for 10 s. |
+| The same for three eighths of the resource, repeated after 2, 4, 8 and 16 s | 170 to 199 | 0.43 to 0.55 | A load of 185 stayed throttled. |
+| **Repeated after 2 s until two results agree, and then every 17 s** | Over 0.7 of the offered rate (asserted) | 0.3 to 0.5 (asserted) | Chosen |
+
+Measuring by a lower share was not built, because it would break the quarter of the idle rate for that second.

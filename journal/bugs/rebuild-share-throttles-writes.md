@@ -19,4 +19,4 @@ A set without redundancy keeps the share, by design.
 
 **Cost.** A load that the set can only just carry leaves the rebuild little more than its floor. A saturating write load halves its rate.
 
-**Tests.** `PacerTest.RebuildYieldsItsShareBeforeABacklogThrottlesWrites` and `PacerTest.RebuildKeepsItsShareForHalfOfAnEndlessBacklog`.
+**Superseded.** The suspension [stopped the rebuild of a saturated set](saturating-load-stops-a-rebuild.md), and was deleted with its tests. [This](raised-share-sustains-saturation.md) has the present cost.

@@ -2,6 +2,7 @@
 // machine.
 #include <gtest/gtest.h>
 
+#include "engine/rebuild/saturated_share.h"
 #include "engine/rebuild/worker_selector.h"
 #include "simulator/test_set.h"
 #include "unit/base/known_bug.h"
@@ -101,12 +102,14 @@ class SlowSet : public TestSet {
   Measurement measure(Duration duration) {
     constexpr int kStepCount = 50;
     Measurement measurement;
+    const bool has_rebuild = get_status().members[0].rebuild.has_value();
     const uint64_t first_cursor = get_cursor();
     latencies_ = {};
     for (int step = 0; step < kStepCount; ++step) {
       run_for(duration / kStepCount);
       ++measurement.limit_counts[get_status().pacer_limit];
     }
+    EXPECT_EQ(get_status().members[0].rebuild.has_value(), has_rebuild) << "the rebuild has ended in the measurement";
     measurement.rebuild_rate = static_cast<double>(get_cursor() - first_cursor) / to_seconds(duration);
     measurement.requests_per_second = static_cast<double>(latencies_.get_count()) / to_seconds(duration);
     measurement.p99 = latencies_.get_quantile(0.99);
@@ -265,6 +268,66 @@ TEST(PacerTest, RebuildKeepsItsShareWhenTheLatencyTargetIsOutOfReach) {
   EXPECT_EQ(measurement.get_usual_limit(), "share");
 }
 
+// The destage limits the writes, and a few seconds of backlog fill the cache.
+constexpr SlowSetOptions kSmallCacheOptions{
+    .bytes_per_second = 25e6, .stripe_area_size = 64 * kMiB, .max_dirty_bytes = 2 * kMiB, .destage_batch_row_count = 1};
+
+// The link carries this load, but not beside the rebuild's share, which no backlog suspends (R5).
+TEST(PacerTest, BacklogOnALinkLeavesTheRebuildNearItsUsualShare) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SlowSet set(kSmallCacheOptions, seed);
+    set.remove_member(0);
+    set.start_clients(64, 235ms, RequestType::kWrite);
+    const auto baseline = set.measure(3s);
+    set.start_rebuild();
+    set.run_for(3s);
+    const auto measurement = set.measure(12s);
+    EXPECT_GT(measurement.requests_per_second, 0.7 * baseline.requests_per_second);
+    EXPECT_GT(measurement.rebuild_rate, 0.3 * set.get_full_rate());
+    EXPECT_LT(measurement.rebuild_rate, 0.5 * set.get_full_rate());
+  }
+}
+
+// The link carries this load beside the usual share, but not beside the largest share of a saturated set.
+TEST(PacerTest, RaisedShareDoesNotKeepTheSetSaturated) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SlowSetOptions options = kSmallCacheOptions;
+    options.stripe_area_size = 96 * kMiB;
+    SlowSet set(options, seed);
+    const auto count_throttled_writes = [&] { return set.get_status().counters.at("throttled_writes"); };
+    set.start_clients(64, 370ms, RequestType::kWrite);
+    set.start_rebuild();
+    set.run_for(2s);
+    set.set_bytes_per_second(kSmallCacheOptions.bytes_per_second / 2);
+    set.run_for(6s);
+    ASSERT_GT(count_throttled_writes(), 0);
+    set.set_bytes_per_second(kSmallCacheOptions.bytes_per_second);
+    set.run_for(SaturatedShare::kConfirmedHoldDuration + 4s);
+    const uint64_t throttled_count = count_throttled_writes();
+    EXPECT_GT(set.measure(5s).rebuild_rate, 0.3 * set.get_full_rate());
+    EXPECT_EQ(count_throttled_writes(), throttled_count);
+  }
+}
+
+TEST(PacerTest, RebuildGetsItsShareAlthoughTheBacklogClearsBriefly) {
+  SlowSetOptions options = kSmallCacheOptions;
+  options.stripe_area_size = 160 * kMiB;
+  SlowSet set(options);
+  set.start_rebuild();
+  for (int round = 0; round < 5; ++round) {
+    SCOPED_TRACE(fmt::format("round={}", round));
+    set.start_clients(64, 0s, RequestType::kWrite);
+    set.run_for(8s);
+    const auto measurement = set.measure(1s);
+    EXPECT_EQ(measurement.get_usual_limit(), "share");
+    EXPECT_GT(measurement.rebuild_rate, 0.25 * set.get_full_rate());
+    set.stop_clients();
+    set.wait_until([&](const SetStatus& status) { return status.destage_backlog_bytes < options.max_dirty_bytes / 4; });
+  }
+}
+
 struct Saturation {
   const char* name;
   SlowSetOptions options;
@@ -320,7 +383,7 @@ TEST_P(SaturationTest, RebuildThatStartsUnderTheLoadKeepsAQuarterOfItsRate) {
   const auto baseline = set_.measure(3s);
   set_.start_rebuild();
   set_.run_for(3s);
-  EXPECT_GT(expect_quarter_of_full_rate(3), 0.35 * baseline.requests_per_second);
+  EXPECT_GT(expect_quarter_of_full_rate(3), 0.5 * baseline.requests_per_second);
 }
 
 TEST_P(SaturationTest, RebuildKeepsAQuarterOfItsRateWhenTheLoadStartsAndAfterAFailover) {
@@ -369,8 +432,9 @@ TEST_P(OverloadTest, FloorHolds) {
   EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.15), 0.135);
 }
 
-// The share alone gives about 0.35. The cursor lags behind the windows by up to a second, hence the longer measurement.
+// The share alone gives about 0.35.
 TEST_P(OverloadTest, FloorAboveTheShareHolds) {
+  EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.5), 0.45);
   EXPECT_GT(measure_rate(/*has_redundancy=*/true, 0.5, 20s), 0.45);
 }
 

@@ -53,9 +53,6 @@ constexpr double kMaxCommitLeaseFraction = 2.0 / 3;
 // The rebuild is guaranteed this many bytes of disk traffic for each byte of the tenants'.
 constexpr double kShareRatio = 0.5;
 constexpr double kShareRatioWithoutRedundancy = 1;
-// A byte of a small request takes several times as much of a drive or a CPU as a byte of a window. This ratio leaves
-// the rebuild over a quarter of its idle rate where such requests saturate them.
-constexpr double kSaturatedShareRatio = 1.25;
 // A request is queued if it takes this multiple of the latency goal and of a single row's window.
 constexpr int kQueuedLatencyFactor = 4;
 // On a saturated set, windows may always queue for this multiple of the latency goal.
@@ -341,8 +338,12 @@ Pacer::Interval Pacer::end_interval() {
   const uint64_t throttle_count =
       context_.counters.throttled_writes.value + context_.counters.journal_space_waits.value;
   const bool has_throttled_write = std::exchange(throttle_count_, throttle_count) != throttle_count;
-  saturation_.add_interval(now - interval_.start_time, are_tenants_queued(has_throttled_write));
   interval_.tenant_bytes = inputs.tenant_disk_bytes - std::exchange(tenant_disk_bytes_, inputs.tenant_disk_bytes);
+  const uint64_t window_bytes = interval_.completed_bytes * (context_.layout.data_count + 1);
+  saturated_share_.add_interval(now - interval_.start_time,
+                                {static_cast<double>(interval_.tenant_bytes), static_cast<double>(window_bytes)},
+                                saturation_.is_saturated() && (has_windows() || window_bytes != 0));
+  saturation_.add_interval(now - interval_.start_time, are_tenants_queued(has_throttled_write));
   survivors_ = inputs.survivors;
   // A slot's count starts again when it gets another disk.
   for (size_t slot = 0; slot < slot_bytes_.size(); ++slot) {
@@ -438,8 +439,8 @@ bool Pacer::are_tenants_queued(bool has_throttled_write) const {
 }
 
 double Pacer::get_share_ratio() const {
-  if (saturation_.is_saturated()) return kSaturatedShareRatio;
-  return has_redundancy_ ? kShareRatio : kShareRatioWithoutRedundancy;
+  const double ratio = has_redundancy_ ? kShareRatio : kShareRatioWithoutRedundancy;
+  return saturation_.is_saturated() ? std::max(ratio, saturated_share_.get_ratio()) : ratio;
 }
 
 // By Little's law, the windows have the same share of a disk's queue as of its traffic.
@@ -522,8 +523,9 @@ void Pacer::adapt_limit(const Interval& interval) {
     std::tie(factor, limit) = std::pair(kDecreaseFactor, "checksum_log");
 
   // A share of the bytes is too small if the tenants wait for something else, such as CPUs or one slow disk.
-  if (saturation_.is_saturated() && !interval.has_only_scrub && has_short_queues(interval, kSaturatedDelayFactor) &&
-      factor < kIncreaseFactor && delay_factor >= kIncreaseFactor) {
+  if (get_share_ratio() >= SaturatedShare::kMaxRatio && !interval.has_only_scrub &&
+      has_short_queues(interval, kSaturatedDelayFactor) && factor < kIncreaseFactor &&
+      delay_factor >= kIncreaseFactor) {
     std::tie(factor, limit) = std::pair(kIncreaseFactor, "share");
   }
 

@@ -5,7 +5,7 @@
 //   1. The windows' queueing delay stays far below the lease, so no checkpoint waits for long behind them (R4).
 //   2. The rate stays below the operator's cap.
 //   3. The rebuild gets the operator's floor, and a share of all bytes that the disks transfer (R5). A scrub gets
-//      only the floor. On a saturated set the share is larger, and includes whatever the windows get with short queues.
+//      only the floor. On a saturated set the share is larger, unless that costs the tenants as many bytes as it gains.
 //   4. The tenants' latency stays within its target, and the destage and the checksum table's merge keep up.
 // journal/pacer.md has the measurements.
 #pragma once
@@ -16,6 +16,7 @@
 #include <mutex>
 
 #include "engine/rebuild/latency_monitor.h"
+#include "engine/rebuild/saturated_share.h"
 #include "engine/rebuild/saturation_detector.h"
 #include "engine/rebuild/slow_targets.h"
 #include "engine/rebuild/worker_selector.h"
@@ -193,6 +194,7 @@ class Pacer {
   TimePoint baseline_due_time_;
   LatencyMonitor monitor_;
   SaturationDetector saturation_;
+  SaturatedShare saturated_share_;
   WorkerSelector selector_;
   ReadSpacer read_spacer_;
   uint64_t request_count_ = 0;  // As last observed.
