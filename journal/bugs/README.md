@@ -26,6 +26,7 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A pod's blank drive can miss the member that needs it](blank-drives-miss-their-members.md) | `test_drive_borrowed_for_a_dead_drive_is_not_given_to_a_rebooting_server`, `SetPlanTest.EverySetCanUseTheReserveWithOneParity` |
 | [The end of a copy stops the set while its local source holds a hung read](hung-read-stops-the-switch-of-a-copy.md) | `DegradedSetTest.HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy` |
 | [A hung local drive stops a controller that opens it while one of its queue limits is being written](queue-limit-of-a-hung-drive-blocks-the-control-thread.md) | None |
+| [Trims of hundreds of clones at once can take over 30 s each](simultaneous-trims-exceed-a-guests-timeout.md) | None |
 | [In a wide set such as 28+4, a row's verification can delay requests by seconds](scrub-of-a-wide-set-stalls-tenants.md) | `WideRowTest.WrongParityOfAnUnconvertedRowNeedsAShortSearch` |
 | [A rebuild can miss its floor and its share in an overload](high-floor-is-missed-in-an-overload.md) | `OverloadTest.FloorNearTheDisksRateHolds` |
 | [A read can time out beside sectors that stay unreadable after their repair](read-retries-a-sector-that-stays-unreadable.md) | None |

@@ -13,6 +13,7 @@ Another order of the subsets would have fixed one corrupt disk, but two need a p
 A row with keyed entries and p wrong parities had the same search. Once each of its data blocks has a value that passes, the search can only reveal a hash collision. It now assumes at most one in a row, and decodes 113 subsets.
 
 The same scrub ends within 10 s, and no request takes 0.1 s. Before the fix, that run's slowest request took 28 s.
+Two corrupt disks behave like one. Four delay no request either, but the scrub then waited about 20 s after its last row in four runs, and had not ended after 60 s in a fifth. That wait is not traced.
 
 **Open.** The search remains where a codeword that only k blocks agree with can matter. One case is a row with a wrong parity whose CRCs of format version 2 are not converted yet, because a stale block passes its CRC.
 The other is a row with an unknown data block, which needs more than p faults. The syndrome would make each subset cheaper by an estimated factor of 60, which still leaves seconds for a window, so that was not built.

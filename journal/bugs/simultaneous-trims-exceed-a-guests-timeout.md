@@ -11,4 +11,8 @@ The first analysis blamed the amount of work.
 **Fix.** Once zeros use half of their budget, a zero write makes its lane's dirty rows due. That ends while a quarter of `max_journal_bytes` is unsettled, so zeros cannot fill the queues of slow disks.
 [The measurements and the other options](../trim.md#the-rate-of-all-trims).
 
-**Test.** `TrimRateTest.DestageDelayDoesNotLimitTheRate`.
+**Open.** A clone stores a marker of 4 KiB for each trimmed block of its template's range, and a snapshot needs a copy of each trimmed block with data. Such trims get the set's write rate at best.
+On an overloaded machine, 30 clones took 8.3 s for 128 MiB each, so 300 would exceed the timeout. A range of markers needs another format, and was not tried.
+300 volumes with a snapshot and almost no data took 10.5 s beside 1,000 requests/s. They took 69 and 82 s beside 40,000 requests/s to volumes with snapshots, on a machine without idle CPUs.
+
+**Test.** `TrimRateTest.DestageDelayDoesNotLimitTheRate`. The open part has none, because it depends on the rate of the disks.
