@@ -29,7 +29,6 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [Trims of hundreds of clones at once can take over 30 s each](simultaneous-trims-exceed-a-guests-timeout.md) | None |
 | [In a wide set such as 28+4, a row's verification can delay requests by seconds](scrub-of-a-wide-set-stalls-tenants.md) | `WideRowTest.WrongParityOfAnUnconvertedRowNeedsAShortSearch` |
 | [A rebuild can miss its floor and its share in an overload](high-floor-is-missed-in-an-overload.md) | `OverloadTest.FloorNearTheDisksRateHolds` |
-| [A read can time out beside sectors that stay unreadable after their repair](read-retries-a-sector-that-stays-unreadable.md) | None |
 | [Writes to intact blocks fail while hundreds of written rows have damage beyond p](held-rows-fail-writes-to-intact-blocks.md) | `DegradedSetTest.WritesToIntactBlocksOfManyDamagedRowsSucceed` |
 | [The first start after an upgrade from 1.0.0 waits](upgrade-waits-for-replaced-listed-disks.md) | `SetBindingTest.FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced` |
 | [An upgrade needs `recover --accept-data-loss`](upgrade-during-a-catch-up-needs-consent.md) | `UnlistedDiskJournalTest.TakeoverNeedsNoConsent` |

@@ -4,6 +4,9 @@
 
 **Symptom.** A read timed out although its row had exactly k readable blocks, some of them on mirrors.
 
-**Cause.** In the first run, the reader retried a block whose repair had just removed its mark, but whose sector was still unreadable. The second run was not traced.
+**Cause.** The first guess was that the reader retried a block whose repair had just removed its mark. Three directed attempts at that failed. The trace of the second seed shows those retries, but the reader had k other blocks already.
+It lacked their entries: the table's row had a media error, and another member was between two sessions for a switch. The reader kept that table block as unreadable for its whole lifetime, and so needed a spare block.
 
-**Open.** Three directed attempts did not reproduce it, so it has no test.
+**Fix.** A waiting reader whose round is blocked forgets its unreadable table blocks, and reads them again. Applied to b32d13c1 from the start of that read, it ends the read in the first round after the member's return. Seed 10374 cannot be repeated.
+
+**Test.** `TableMediaErrorTest.WaitingReadSucceedsWhenTheEntriesAreReadableAgain`.

@@ -75,6 +75,23 @@ TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfADegradedSet) {
   expect_no_loss();
 }
 
+// The block's row never gets a spare block, so the read needs the entries that it has found unreadable at first.
+TEST_F(TableMediaErrorTest, WaitingReadSucceedsWhenTheEntriesAreReadableAgain) {
+  const uint64_t block = volume.size / kBlockSize - 1;
+  const Home home = set.find_home(volume, block);
+  set.restart_controller();
+  set.remove_member(home.member_index);
+  const uint64_t first_block = VolumeArea(set.get_cluster()).get_first_region_block();
+  for (const uint32_t member : layout.get_all_members())
+    set.get_disk(member).add_read_fault(first_block, VolumeArea(set.get_cluster()).get_region_block_count(), {});
+  const auto read = set.start_request(volume, {RequestType::kRead, block * kBlockSize, kBlockSize});
+  set.run_for(20ms);
+  ASSERT_FALSE(read->has_value());
+  for (const uint32_t member : layout.get_all_members()) set.get_disk(member).clear_read_faults();
+  ASSERT_TRUE(set.get_scheduler().run_until([&] { return read->has_value(); }, 1s));
+  EXPECT_EQ(*read, Status());
+}
+
 TEST_F(TableMediaErrorTest, RepairKeepsTheEntriesOfAMirrorWithMediaErrors) {
   SimulatedDisk& former_disk = set.get_disk(1);
   set.remove_member(1);

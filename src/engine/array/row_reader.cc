@@ -54,6 +54,9 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
         co_return rows_;
       }
       if (waits_for_members && has_blocked_row_) array_.blocked_read_time = now;
+      // A row may wait only for its entries, whose table block a member's return or a repair makes readable again.
+      if (outcome == Outcome::kBlocked)
+        absl::erase_if(table_blocks_, [](const auto& entry) { return !entry.second.block; });
       const Duration delay = outcome == Outcome::kBlocked ? kMemberPollInterval : get_hedge_delay();
       // The requests started after `now`, and must count as late when this wait ends.
       co_await answered_.wait(answered_.get_ticket(),
