@@ -1,7 +1,7 @@
 // A burst of reads leaves the disk connections of the journal to the writes (C5).
 #include <gtest/gtest.h>
 
-#include "simulator/test_set.h"
+#include "simulator/snapshot_set.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -27,6 +27,24 @@ TEST(SurplusReadTest, BurstUsesTheConnectionsOfTheRebuildThreads) {
     for (const auto& result : results) EXPECT_EQ(*result, Status());
     EXPECT_GT(foreground_block_count, 0);
     EXPECT_LE(foreground_block_count * kBlockSize, kReadCount * kReadSize / 8);
+  }
+}
+
+TEST(SurplusReadTest, BusyLaneReadsOldBlocksOfLocalDrivesOnTheRebuildThreads) {
+  for (const bool has_local_disks : {false, true}) {
+    ClusterOptions options = SnapshotSet::make_options();
+    options.has_local_disks = has_local_disks;
+    SnapshotSet set(options);
+    set.create_snapshot(set.volume, "s");
+    set.require_ok(set.write_blocks(set.volume, 0));
+    const uint64_t old_count = set.get_status().counters.at("surplus_reads");
+    set.require_ok(set.write_blocks(set.volume, 1));
+    EXPECT_EQ(set.get_status().counters.at("surplus_reads"), old_count);
+    std::vector<SnapshotSet::PendingStatus> results;
+    for (uint64_t block = 2; block < 50; ++block) results.push_back(set.start_write(set.volume, block));
+    for (const SnapshotSet::PendingStatus& result : results) set.require_ok(set.wait_for_status(result));
+    EXPECT_EQ(set.get_status().counters.at("surplus_reads") > old_count, has_local_disks);
+    set.verify_volumes();
   }
 }
 
