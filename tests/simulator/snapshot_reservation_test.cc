@@ -298,6 +298,33 @@ TEST_P(UnreadableKeysInAFullSetTest, FailNoWrite) {
   set_.verify_set();
 }
 
+// The parameters are the first of the log's three extents whose key block is unreadable, their number, whether the set
+// has checksums, and the fault.
+class KeyReadTimeoutTest : public testing::TestWithParam<std::tuple<size_t, size_t, bool, ReadFault::Kind>> {};
+INSTANTIATE_TEST_SUITE_P(Faults, KeyReadTimeoutTest,
+                         testing::Combine(testing::Values(0, 2), testing::Values(1, 2), testing::Bool(),
+                                          testing::Values(ReadFault::Kind::kMediaError, ReadFault::Kind::kTimeout)));
+
+TEST_P(KeyReadTimeoutTest, FirstWriteInAFullSetSucceedsInTime) {
+  const auto [first_index, count, has_checksums, kind] = GetParam();
+  SnapshotSet set(has_checksums ? SnapshotSet::make_options() : remove_checksums(SnapshotSet::make_options()));
+  set.create_snapshot(set.volume, "s");
+  set.wait_until_freed();
+  set.fill_volume(set.create_volume("filler", set.get_status().free_bytes));
+  set.require_ok(set.write_blocks(set.volume, 0, 31));
+  set.wait_until_destaged();
+  set.crash_controller();
+  const std::vector<Home> homes = set.find_key_blocks();
+  for (size_t index = first_index; index < first_index + count; ++index) {
+    const Home home = homes.at(index % 3);
+    for (uint32_t step = 0; step < 3; ++step)
+      set.get_disk((home.member_index + step) % 6).add_read_fault(home.disk_block, 1, {.kind = kind});
+  }
+  set.restart_controller();
+  EXPECT_EQ(set.write_blocks(set.volume, 50), Status());
+  set.clear_read_faults();
+}
+
 TEST_F(SnapshotReservationTest, ChangeWaitsForTheSpaceThatASurveyHoldsBack) {
   VolumeModel& other = set_.create_volume("other", kExtentSize);
   set_.fill_volume(other);

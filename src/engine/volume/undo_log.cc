@@ -252,16 +252,23 @@ Task<> UndoLog::load_keys([[maybe_unused]] std::shared_ptr<UndoLog> self) {
   auto extent_index = static_cast<uint32_t>(extents_.size());
   while (extent_index > 0 && head_ == UndoPosition()) {
     UndoPosition cursor{--extent_index};
+    const TimePoint start_time = get_time();
     Status status = co_await load_extent(cursor, &head_block_, kMaxHeadScanKeyBlockCount);
     const bool is_searched = status.ok() && cursor.key_count >= kMaxHeadScanKeyBlockCount * kUndoKeysPerBlock &&
                              head_block_.get_key_count() == 0;
     if (is_searched)
       status = (co_await retry_during_outage([&] { return search_extent_end(cursor, head_block_); })).status();
-    if (!status.ok() && !may_waste_space_ && !context_.scope.is_stopped() &&
-        !co_await is_key_block_lost(cursor, get_load_deadline())) {
+    // Damage has held the read up for its timeout, so a waiting write has no time for another one (P4).
+    const bool is_timed_out = absl::IsUnavailable(status) && load_blockage_.get_time() >= start_time;
+    bool is_repeated = !status.ok() && !may_waste_space_ && !context_.scope.is_stopped() &&
+                       (is_timed_out || !co_await is_key_block_lost(cursor, get_load_deadline()));
+    if (is_repeated) {
       set_keys_blocked();
       co_await changed_.wait_until([this] { return may_waste_space_; },
                                    get_time() + context_.timeouts.min_repair_pass_interval);
+      is_repeated = !is_timed_out || !may_waste_space_;
+    }
+    if (is_repeated) {
       ++extent_index;
       head_block_ = {};
     } else if (!status.ok()) {

@@ -25,10 +25,15 @@ Task<LogSurvey> VolumeState::survey_open_log(uint32_t log_id) {
   UndoPosition cursor;
   for (int pass_count = 0; pass_count < 2 && log->accepts_keys() && !context_.scope.is_stopped();) {
     const uint32_t extent_index = cursor.extent_index;
-    const Result<bool> is_finished = co_await log->read_keys(cursor, add_key, context_.get_io_deadline());
+    BlockageRecord blockage;
+    const Result<bool> is_finished = co_await log->read_keys(cursor, add_key, {context_.get_io_deadline(), &blockage});
     const bool is_awaited = absl::IsUnavailable(is_finished.status()) && services_.sessions.has_excess_loss();
     if (!is_finished.ok() && !is_awaited) {
-      if (!co_await log->is_key_block_lost(cursor, context_.get_io_deadline())) survey.may_improve = true;
+      // Damage has held this read up for its timeout, so the waiting writes have no time for another one (P4).
+      const bool is_timed_out = absl::IsUnavailable(is_finished.status()) && !blockage.is_empty();
+      if (is_timed_out) log->set_keys_blocked();
+      if (is_timed_out || !co_await log->is_key_block_lost(cursor, context_.get_io_deadline()))
+        survey.may_improve = true;
       cursor = {cursor.extent_index + 1};
     }
     if (cursor.extent_index != extent_index) {
