@@ -6,6 +6,7 @@
 
 **Cause.** A write that precedes the scan of the newest log can save a block twice. `Catalog::start_surveys()` permits that only if the free space covers the newest logs of all volumes with a reservation. Otherwise their writes wait for the scan.
 
-**Attempts.** None. A stored allowance would remove the wait, for two commits of the catalog in each takeover. See [duplicate keys](../snapshot-space.md#duplicate-keys).
+**Attempts.** None was built. A stored allowance for [duplicate keys](../snapshot-space.md#duplicate-keys) takes two commits of the catalog in each takeover. It helps a completely full set only if each snapshot reserves it, and only until duplicates have spent it.
+A hidden log for the writes that precede the scan would let a compaction drop their duplicates, but that needs free space too. A faster scan only shortens the wait, which is 30 to 46 ns for each key of the lane.
 
 **Test.** `SnapshotKnownBugTest.FirstWriteInAFullSetDoesNotWaitForTheLogScan` is an expected failure. It first passes with free space.
