@@ -16,8 +16,6 @@ struct ServerUsage {
   const FleetServer* server = nullptr;
   std::deque<std::string> free_disks{};
   std::map<size_t, size_t> controller_counts{};  // By rank.
-
-  size_t count_members() const { return server->drives.size() - free_disks.size(); }
 };
 
 Result<std::vector<ServerUsage>> list_pod_servers(const Fleet& fleet, const std::string& pod) {
@@ -83,11 +81,68 @@ bool is_evenly_spread(const std::vector<ServerUsage>& usages, const FleetSet& se
   });
 }
 
-bool can_rebuild_any_server(const std::vector<ServerUsage>& usages) {
-  size_t free_count = 0;
-  for (const ServerUsage& usage : usages) free_count += usage.free_disks.size();
-  return std::ranges::all_of(
-      usages, [&](const ServerUsage& usage) { return usage.count_members() <= free_count - usage.free_disks.size(); });
+// Places lost members on blank drives, with at most p members of a set on a server. It is a maximum flow.
+class ReservePlacement {
+ public:
+  ReservePlacement(const std::vector<ServerUsage>& usages, const std::vector<FleetSet>& sets) : sets_(sets) {
+    for (const ServerUsage& usage : usages) {
+      Server& server = servers_.emplace_back(usage.free_disks.size());
+      for (const FleetSet& set : sets) {
+        server.member_counts.push_back(
+            std::ranges::count_if(set.disks, [&](const std::string& disk) { return usage.server->has_disk(disk); }));
+      }
+      server.added_counts.resize(sets.size());
+    }
+  }
+
+  bool can_rebuild_server(size_t server_index) const {
+    ReservePlacement placement = *this;
+    for (size_t set_index = 0; set_index < sets_.size(); ++set_index) {
+      for (size_t count = 0; count < servers_[server_index].member_counts[set_index]; ++count) {
+        if (std::set visited_indexes{server_index}; !placement.try_add_member(set_index, visited_indexes)) return false;
+      }
+    }
+    return true;
+  }
+
+ private:
+  struct Server {
+    size_t free_count = 0;
+    // Both are by set.
+    std::vector<size_t> member_counts{};
+    std::vector<size_t> added_counts{};
+  };
+
+  bool try_add_member(size_t set_index, std::set<size_t>& visited_indexes) {
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      Server& server = servers_[index];
+      if (server.member_counts[set_index] + server.added_counts[set_index] >= sets_[set_index].parity_count ||
+          !visited_indexes.insert(index).second) {
+        continue;
+      }
+      for (size_t other_index = 0; server.free_count == 0 && other_index < sets_.size(); ++other_index) {
+        if (server.added_counts[other_index] == 0 || !try_add_member(other_index, visited_indexes)) continue;
+        --server.added_counts[other_index];
+        ++server.free_count;
+      }
+      if (server.free_count == 0) continue;
+      --server.free_count;
+      ++server.added_counts[set_index];
+      return true;
+    }
+    return false;
+  }
+
+  const std::vector<FleetSet>& sets_;
+  std::vector<Server> servers_;
+};
+
+bool can_rebuild_any_server(const std::vector<ServerUsage>& usages, const std::vector<FleetSet>& sets) {
+  const ReservePlacement placement(usages, sets);
+  for (size_t index = 0; index < usages.size(); ++index) {
+    if (!placement.can_rebuild_server(index)) return false;
+  }
+  return true;
 }
 
 // The first standby goes where no controller is active, and the others where the fewest are.
@@ -116,11 +171,14 @@ Result<std::vector<FleetSet>> plan_sets(const Fleet& fleet, const PlanOptions& o
   const std::string pod = usages->front().server->pod;
   const size_t first_index = std::ranges::count(fleet.sets, pod, &FleetSet::pod);
   std::vector<FleetSet> sets;
+  std::vector<FleetSet> all_sets = fleet.sets;
   size_t name_number = 0;
   while (options.set_count == 0 ? first_index + sets.size() + 1 < usages->size() : sets.size() < options.set_count) {
     FleetSet set{.pod = pod, .data_count = options.data_count, .parity_count = options.parity_count};
     if (!assign_disks(*usages, first_index + sets.size(), set)) break;
-    if (options.set_count == 0 && (!is_evenly_spread(*usages, set) || !can_rebuild_any_server(*usages))) break;
+    all_sets.push_back(set);
+    if (options.set_count == 0 && (!is_evenly_spread(*usages, set) || !can_rebuild_any_server(*usages, all_sets)))
+      break;
     do {
       set.name = fmt::format("set{}", name_number++);
     } while (fleet.find_set(set.name).ok());

@@ -6,7 +6,6 @@
 #include "fleet/server_configuration.h"
 #include "fleet/set_plan.h"
 #include "process/text_file.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol {
 namespace {
@@ -102,26 +101,72 @@ TEST(SetPlanTest, NoServerGetsMoreMembersThanTheParity) {
   EXPECT_FALSE(plan_sets(*load_fleet_text(format_pod(2, 12)), {.data_count = 4, .set_count = 1}).ok());
 }
 
+// Tries every placement of the members of `lost_sets` on `free_counts`, with at most p members of a set on a server.
+bool can_place_members(std::span<const size_t> lost_sets, std::vector<size_t>& free_counts,
+                       std::vector<std::vector<size_t>>& member_counts, size_t parity_count) {
+  if (lost_sets.empty()) return true;
+  std::vector<size_t>& counts = member_counts[lost_sets.front()];
+  for (size_t server = 0; server < free_counts.size(); ++server) {
+    if (free_counts[server] == 0 || counts[server] == parity_count) continue;
+    --free_counts[server];
+    ++counts[server];
+    if (can_place_members(lost_sets.subspan(1), free_counts, member_counts, parity_count)) return true;
+    ++free_counts[server];
+    --counts[server];
+  }
+  return false;
+}
+
+bool can_rebuild_server(const Fleet& fleet, const std::vector<FleetSet>& sets, size_t dead_index) {
+  std::vector<size_t> lost_sets;
+  std::vector<size_t> free_counts(fleet.servers.size(), fleet.servers[0].drives.size());
+  std::vector<std::vector<size_t>> member_counts(sets.size());
+  for (size_t set = 0; set < sets.size(); ++set) {
+    for (size_t server = 0; server < free_counts.size(); ++server) {
+      member_counts[set].push_back(std::ranges::count_if(
+          sets[set].disks, [&](const std::string& disk) { return fleet.servers[server].has_disk(disk); }));
+      free_counts[server] -= member_counts[set].back();
+    }
+    lost_sets.insert(lost_sets.end(), member_counts[set][dead_index], set);
+  }
+  free_counts[dead_index] = 0;
+  return can_place_members(lost_sets, free_counts, member_counts, sets[0].parity_count);
+}
+
+TEST(SetPlanTest, ReserveHoldsTheMembersOfAnyServer) {
+  for (size_t server_count = 3; server_count <= 10; ++server_count) {
+    for (uint16_t drive_count = 1; drive_count <= 4; ++drive_count) {
+      const Fleet fleet = *load_fleet_text(format_pod(server_count, drive_count));
+      for (const auto& [data_count, parity_count] : {std::pair(2U, 1U), {4, 1}, {3, 2}, {4, 2}}) {
+        SCOPED_TRACE(fmt::format("{} x {} drives, {}+{}", server_count, drive_count, data_count, parity_count));
+        const Result<std::vector<FleetSet>> sets =
+            plan_sets(fleet, {.data_count = data_count, .parity_count = parity_count});
+        EXPECT_TRUE(sets.ok() || server_count <= data_count + parity_count);
+        for (size_t index = 0; sets.ok() && index < server_count; ++index)
+          EXPECT_TRUE(can_rebuild_server(fleet, *sets, index)) << "dead_index=" << index;
+      }
+    }
+  }
+}
+
 // With p = 1, a set can use a blank drive only on a server that has none of its members.
 TEST(SetPlanTest, EverySetCanUseTheReserveWithOneParity) {
-  expect_known_bug("can use no blank drive", [] {
-    const Fleet fleet = *load_fleet_text(format_pod(9, 2));
-    const std::vector<FleetSet> sets = *plan_sets(fleet, {.data_count = 4, .parity_count = 1});
-    const auto count_members = [](const FleetSet& set, const FleetServer& server) {
-      return std::ranges::count_if(set.disks, [&](const std::string& disk) { return server.has_disk(disk); });
+  const Fleet fleet = *load_fleet_text(format_pod(9, 2));
+  const std::vector<FleetSet> sets = *plan_sets(fleet, {.data_count = 4, .parity_count = 1});
+  const auto count_members = [](const FleetSet& set, const FleetServer& server) {
+    return std::ranges::count_if(set.disks, [&](const std::string& disk) { return server.has_disk(disk); });
+  };
+  const auto has_blank_drive = [&](const FleetServer& server) {
+    size_t member_count = 0;
+    for (const FleetSet& set : sets) member_count += count_members(set, server);
+    return member_count < server.drives.size();
+  };
+  for (const FleetSet& set : sets) {
+    const auto is_usable = [&](const FleetServer& server) {
+      return has_blank_drive(server) && count_members(set, server) == 0;
     };
-    const auto has_blank_drive = [&](const FleetServer& server) {
-      size_t member_count = 0;
-      for (const FleetSet& set : sets) member_count += count_members(set, server);
-      return member_count < server.drives.size();
-    };
-    for (const FleetSet& set : sets) {
-      const auto is_usable = [&](const FleetServer& server) {
-        return has_blank_drive(server) && count_members(set, server) == 0;
-      };
-      EXPECT_TRUE(std::ranges::any_of(fleet.servers, is_usable)) << set.name << " can use no blank drive";
-    }
-  });
+    EXPECT_TRUE(std::ranges::any_of(fleet.servers, is_usable)) << set.name << " can use no blank drive";
+  }
 }
 
 }  // namespace
