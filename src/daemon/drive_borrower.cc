@@ -183,8 +183,8 @@ bool DriveBorrower::borrow_drive(const SetStatus& status, const std::vector<uint
       report_shortage(member, blank_drives.size());
       continue;
     }
-    const Status result =
-        start_with_future(dependencies_.executor, dependencies_.controller.add_spare(drive->address)).get();
+    Task<Status> addition = dependencies_.controller.add_spare(drive->address, /*force=*/false, member);
+    const Status result = start_with_future(dependencies_.executor, std::move(addition)).get();
     // After a collision with another set's claim, the drive may have this set's superblock.
     if (!result.ok() && (was_claimed || probe_drives(dependencies_, {*drive}, status.set_uuid, probe_timeout_)[0] !=
                                             DriveState::kClaimed))

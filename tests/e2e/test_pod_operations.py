@@ -2,8 +2,6 @@
 
 import secrets
 
-import pytest
-
 from fleet_support import Pod
 from harness import BIN_DIRECTORY, run_ecvol, run_program, wait_until
 
@@ -33,7 +31,6 @@ def test_controller_starts_while_the_disk_servers_have_two_keys(work_directory):
     run_program(*command)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a spare goes to the first member that needs one")
 def test_drive_borrowed_for_a_dead_drive_is_not_given_to_a_rebooting_server(start_cluster):
     """The only blank drive is on server 7. A second set's member shows that server 4 answers."""
     pod = Pod(start_cluster, 8, 2, "engine.spare_timeout=2s", extra_disk_count=1, data=4, parity=3)
@@ -41,6 +38,5 @@ def test_drive_borrowed_for_a_dead_drive_is_not_given_to_a_rebooting_server(star
     wait_until(lambda: pod.list_sets()[0].get("members", [{}, {}])[1].get("needs_spare"), "the drive timeout")
     pod.cluster.run_verb("kill", "disk4")
     wait_until(lambda: pod.count_log_lines("rebuild_started") > 0, "a rebuild")
-    if pod.count_log_lines("rebuild_started: member 1 ") > 0:
-        pytest.fail("the member of the silent server is rebuilt")
+    assert pod.count_log_lines("rebuild_started: member 1 ") == 0, "the member of the silent server is rebuilt"
     assert pod.count_log_lines("rebuild_started: member 4 ") > 0

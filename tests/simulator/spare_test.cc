@@ -25,6 +25,17 @@ void make_member_failing(TestSet& set, uint32_t member) {
   }
 }
 
+TEST(SpareUseTest, SpareGoesToTheMemberForWhichItWasAdded) {
+  TestSet set(4, 3);
+  for (const uint32_t member : {1, 4}) set.remove_member(member);
+  set.wait_until(
+      [](const SetStatus& status) { return status.members[1].needs_spare && status.members[4].needs_spare; });
+  const std::string address = set.get_cluster().add_disk();
+  set.require_ok(set.call(set.get_controller().add_spare(address, /*force=*/false, /*member=*/4)));
+  set.wait_until([](const SetStatus& status) { return status.spare_addresses.empty(); });
+  EXPECT_EQ(set.get_status().members[4].address, address);
+}
+
 TEST(SpareUseTest, FormatRefusesTheSpareOfASetWithALongLease) {
   ClusterOptions options = make_cluster_options(2, 1);
   options.engine.lease_duration = 20s;

@@ -636,9 +636,9 @@ Task<Status> Controller::clear_disk_errors(uint32_t index) {
   });
 }
 
-Task<Status> Controller::add_spare(std::string address, bool force) {
+Task<Status> Controller::add_spare(std::string address, bool force, std::optional<uint32_t> member) {
   return implementation_->run_operation(Implementation::Requirement::kService, [=](const ActivePointer& active) {
-    return active->get_membership().get_spares().add_spare(address, force);
+    return active->get_membership().get_spares().add_spare(address, force, member);
   });
 }
 

@@ -136,8 +136,8 @@ class Controller {
   Task<Status> set_disk_online(uint32_t index, std::string address);
   // Resets the member's media and checksum error counts, once its damaged blocks are repaired.
   Task<Status> clear_disk_errors(uint32_t index);
-  // `force` overwrites a disk that is not blank.
-  Task<Status> add_spare(std::string address, bool force = false);
+  // `force` overwrites a disk that is not blank. No other member gets the spare while `member` needs and may take it.
+  Task<Status> add_spare(std::string address, bool force = false, std::optional<uint32_t> member = std::nullopt);
   Task<Status> remove_spare(std::string address);
 
   // Accepts the loss that the takeover or the recovery waits for (J16). Succeeds once its effect is committed.

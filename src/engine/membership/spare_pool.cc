@@ -147,7 +147,7 @@ Task<> SparePool::keep_reserved(std::string address) {
   spares_.erase(address);
 }
 
-Task<Status> SparePool::add_spare(std::string address, bool force) {
+Task<Status> SparePool::add_spare(std::string address, bool force, std::optional<uint32_t> member) {
   ClaimOptions claim_options{.force = force};
   if (force) ECVOL_CO_RETURN_IF_ERROR(co_await watch_forced_disk(table_, address, claim_options));
   const DiskProbe probe = co_await probe_disk(table_, address);
@@ -176,6 +176,7 @@ Task<Status> SparePool::add_spare(std::string address, bool force) {
     record_drive(address, probe.identity, *disk_uuid);
     table_.state.spare_addresses.push_back(address);
     watch_spare(address);
+    if (const auto spare = spares_.find(address); spare != spares_.end()) spare->second.member = member;
   }
   ECVOL_CO_RETURN_IF_ERROR(co_await table_.checkpointer.commit_checkpoint(context_.get_io_deadline()));
   // So that the disk is reserved when the command returns.
@@ -211,6 +212,11 @@ Result<std::string> SparePool::choose_spare(uint32_t member) const {
   for (const std::string& address : table_.state.spare_addresses) {
     const auto spare = spares_.find(address);
     if (spare == spares_.end() || !spare->second.problem.ok() || !is_improvement(member, spare->second)) continue;
+    if (const std::optional<uint32_t> other = spare->second.member;
+        other && *other != member && needs_spare(*other) &&
+        check_new_server(table_, address, spare->second.server, *other).ok()) {
+      continue;
+    }
     const uint32_t member_count = count_other_members(table_, spare->second.server, member);
     if (const Status status = check_new_server(table_, address, spare->second.server, member); !status.ok()) {
       if (!choice.ok()) choice = status;

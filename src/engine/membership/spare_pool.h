@@ -18,8 +18,8 @@ class SparePool {
       : table_(table), context_(table.context), known_addresses_(std::move(addresses)) {}
   void start();
 
-  // `force` overwrites a disk that is not blank.
-  Task<Status> add_spare(std::string address, bool force);
+  // `force` overwrites a disk that is not blank. No other member gets the spare while `member` needs and may take it.
+  Task<Status> add_spare(std::string address, bool force, std::optional<uint32_t> member);
   // Makes the disk blank again if it is reachable.
   Task<Status> remove_spare(std::string address);
   // Why each spare that failed its last probe is unusable, by address.
@@ -31,6 +31,7 @@ class SparePool {
     Status problem;
     std::optional<Duration> write_latency;  // The lowest of its present reservation.
     std::string server;                     // As of its last reservation.
+    std::optional<uint32_t> member;         // For which it was added.
   };
   struct ReservedSpare {
     DiskHandle disk;
