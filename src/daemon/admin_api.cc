@@ -270,8 +270,9 @@ void AdminApi::add_process_operations() {
     return Json(dependencies_.event_log.list_events(after_sequence, max_count));
   };
   operations_["controller/hand-over"] = [this](RequestArguments& arguments) -> Result<Json> {
+    const auto successor_rank = arguments.read_nullable_value<uint32_t>("successor_rank");
     ECVOL_RETURN_IF_ERROR(arguments.validate_arguments());
-    ECVOL_RETURN_IF_ERROR(dependencies_.hand_over());
+    ECVOL_RETURN_IF_ERROR(dependencies_.hand_over(successor_rank));
     record_request(arguments);
     return Json{{"is_successful", true}};
   };

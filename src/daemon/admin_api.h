@@ -39,7 +39,7 @@ struct AdminDependencies {
   SocketAddress nbd_address;
   std::function<NbdTlsOptions()> get_tls_options;
   std::function<Result<std::string>()> reload_configuration;
-  std::function<Status()> hand_over;
+  std::function<Status(std::optional<uint32_t> successor_rank)> hand_over;
 };
 
 // Thread-safe. A call blocks its thread until the operation ends.

@@ -275,15 +275,16 @@ Status Daemon::authorize_remote_request(const httplib::Request& request, const A
 }
 
 void Daemon::start_admin_server(Listener listener, const SocketAddress& nbd_address) {
-  admin_api_.emplace(AdminDependencies{.controller = *controller_,
-                                       .connector = connector_,
-                                       .export_provider = *export_provider_,
-                                       .event_log = event_log_,
-                                       .executor = threads_.get_service_loop(),
-                                       .nbd_address = nbd_address,
-                                       .get_tls_options = [this] { return get_tls_options(); },
-                                       .reload_configuration = [this] { return reload_configuration(); },
-                                       .hand_over = [this] { return hand_over_coordinator_->hand_over(); }});
+  admin_api_.emplace(AdminDependencies{
+      .controller = *controller_,
+      .connector = connector_,
+      .export_provider = *export_provider_,
+      .event_log = event_log_,
+      .executor = threads_.get_service_loop(),
+      .nbd_address = nbd_address,
+      .get_tls_options = [this] { return get_tls_options(); },
+      .reload_configuration = [this] { return reload_configuration(); },
+      .hand_over = [this](std::optional<uint32_t> rank) { return hand_over_coordinator_->hand_over(rank); }});
   admin_server_ = create_admin_server();
   admin_server_->start_serving(std::move(listener));
 }

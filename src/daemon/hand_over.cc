@@ -17,6 +17,20 @@ Result<SetStatus> query_peer(const Configuration& configuration, uint32_t rank) 
   return make_error(ErrorCode::kFailedPrecondition, "it has rank={}", status->rank);
 }
 
+// The members that only `standby` reaches. check_successor() has accepted it.
+BitMask list_gained_members(const SetStatus& active, const SetStatus& standby) {
+  BitMask members;
+  for (uint32_t index = 0; index < active.members.size(); ++index) {
+    const MemberStatus& member = active.members[index];
+    const MemberStatus& standby_member = standby.members[index];
+    if (!member.is_reachable && !member.is_offline && standby_member.is_reachable &&
+        standby_member.disk_uuid == member.disk_uuid) {
+      members.insert(index);
+    }
+  }
+  return members;
+}
+
 }  // namespace
 
 Status check_successor(const SetStatus& active, const SetStatus& standby) {
@@ -31,6 +45,15 @@ Status check_successor(const SetStatus& active, const SetStatus& standby) {
       return make_error(ErrorCode::kFailedPrecondition, "it does not reach member {}", index);
   }
   return {};
+}
+
+std::optional<uint32_t> choose_successor(const SetStatus& active, std::vector<SetStatus> standbys) {
+  std::erase_if(standbys, [&](const SetStatus& standby) { return !check_successor(active, standby).ok(); });
+  const auto best = std::ranges::min_element(standbys, {}, [&](const SetStatus& standby) {
+    return std::tuple(standby.has_handed_over, -int64_t{list_gained_members(active, standby).get_count()},
+                      standby.rank);
+  });
+  return best == standbys.end() ? std::nullopt : std::optional(best->rank);
 }
 
 KnownSet query_served_set(const Configuration& configuration) {
@@ -66,21 +89,27 @@ Result<SetStatus> HandOverCoordinator::query_successor(uint32_t rank, const SetS
   return status;
 }
 
-Status HandOverCoordinator::hand_over() {
+Status HandOverCoordinator::hand_over(std::optional<uint32_t> successor_rank) {
+  const std::vector<std::string>& controllers = configuration_.controllers;
+  if (successor_rank && (*successor_rank >= controllers.size() || *successor_rank == configuration_.engine.rank))
+    return make_error(ErrorCode::kInvalidArgument, "successor_rank={} is not another controller's", *successor_rank);
   const SetStatus own_status = controller_.get_status();
+  std::vector<SetStatus> standbys;
   std::vector<std::string> problems;
-  for (uint32_t rank = 0; rank < configuration_.controllers.size() && is_serving(own_status); ++rank) {
-    if (rank == configuration_.engine.rank) continue;
-    const Status status = query_successor(rank, own_status).status();
-    if (status.ok()) {
-      problems.clear();
-      break;
+  for (uint32_t rank = 0; rank < controllers.size() && is_serving(own_status); ++rank) {
+    if (rank == configuration_.engine.rank || rank != successor_rank.value_or(rank)) continue;
+    if (Result<SetStatus> status = query_successor(rank, own_status); status.ok()) {
+      standbys.push_back(*std::move(status));
+    } else {
+      problems.push_back(fmt::format("{} (rank {}): {}", controllers[rank], rank, get_message(status.status())));
     }
-    problems.push_back(fmt::format("{} (rank {}): {}", configuration_.controllers[rank], rank, get_message(status)));
   }
-  if (!problems.empty())
+  if (!standbys.empty()) {
+    successor_rank = choose_successor(own_status, std::move(standbys));
+  } else if (!problems.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "no standby is ready: {}", absl::StrJoin(problems, "; "));
-  return start_with_future(executor_, controller_.hand_over(HandOverCause::kOperator)).get();
+  }
+  return start_with_future(executor_, controller_.hand_over(HandOverCause::kOperator, successor_rank)).get();
 }
 
 std::optional<uint32_t> HandOverCoordinator::find_preferred_rank() const {
@@ -109,7 +138,7 @@ void HandOverCoordinator::run_failback(const std::stop_token& stop_token) {
     if (std::exchange(preferred_rank, rank) != rank) ready_time = Clock::now();
     if (!rank || Clock::now() < ready_time + delay || stop_token.stop_requested()) continue;
     preferred_rank.reset();
-    const Status status = start_with_future(executor_, controller_.hand_over(HandOverCause::kFailback)).get();
+    const Status status = start_with_future(executor_, controller_.hand_over(HandOverCause::kFailback, rank)).get();
     // A standby may look ready and yet be unable to take over, and each attempt pauses the clients.
     delay = status.ok() ? configuration_.failback_delay : std::min(2 * delay, kMaxFailbackDelay);
     if (status.ok()) continue;

@@ -14,6 +14,10 @@ namespace ecvol {
 // Fails unless `standby` watches the term of `active`, and reaches every member that `active` reaches.
 Status check_successor(const SetStatus& active, const SetStatus& standby);
 
+// The rank of the best of `standbys` that check_successor() accepts: one that has not handed the set over, then the one
+// that reaches the most members, then the lowest rank.
+std::optional<uint32_t> choose_successor(const SetStatus& active, std::vector<SetStatus> standbys);
+
 // For a controller without a record of its set, whose `disks` may be outdated: the set that another of its controllers
 // serves. The result is empty if there is none. Blocks.
 KnownSet query_served_set(const Configuration& configuration);
@@ -25,8 +29,9 @@ class HandOverCoordinator {
   HandOverCoordinator(const Configuration& configuration, const ExportProvider& provider, Executor& executor,
                       EventLog& event_log);
 
-  // Blocks. Unless the configuration lists no controllers, it first checks that one of them could take over.
-  Status hand_over();
+  // Blocks. Unless the configuration lists no controllers, it first checks that one of them could take over: the one
+  // of `successor_rank`, if that is given.
+  Status hand_over(std::optional<uint32_t> successor_rank);
 
  private:
   // Returns the status of the controller of `rank`, if it could succeed the one with `own_status`.

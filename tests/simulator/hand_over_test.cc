@@ -151,6 +151,41 @@ TEST_P(HandOverTest, LightStandbyReadsFourBlocksOfAMemberThreeTimesInALease) {
   EXPECT_NEAR(read_bytes, 20 * 3 * 6 * 4 * kBlockSize, 6 * 4 * kBlockSize);
 }
 
+TEST(TakeoverOrderTest, NamedSuccessorIsFirst) {
+  constexpr uint32_t kCount = 4;
+  for (uint32_t state = 0; state < (kCount * kCount) << kCount; ++state) {
+    const uint32_t previous_rank = state % kCount;
+    const uint32_t successor_rank = state / kCount % kCount;
+    const BitMask handed_over_ranks{state / kCount / kCount};
+    if (successor_rank == previous_rank) continue;
+    std::set<uint32_t> positions;
+    for (uint32_t rank = 0; rank < kCount; ++rank) {
+      if (rank == previous_rank) continue;
+      const uint32_t position = count_preceding_standbys({.rank = rank, .controller_count = kCount}, previous_rank,
+                                                         handed_over_ranks.contains(rank), successor_rank + 1);
+      EXPECT_EQ(position == 0, rank == successor_rank) << state;
+      EXPECT_TRUE(positions.insert(position).second) << state;
+    }
+  }
+}
+
+TEST(TakeoverOrderTest, OnlyTheUncommittedAbsenceOfACompleteDiskIsIgnored) {
+  const Layout layout{.data_count = 1, .parity_count = 1};
+  for (uint32_t state = 0; state < 1U << 5; ++state) {
+    const BitMask flags{state};
+    Checkpoint committed;
+    committed.slots = {{.is_out_of_sync = flags.contains(1)}, {}};
+    Checkpoint next;
+    next.slots = {{.disk_uuid = {.low = flags.contains(2) ? 1U : 0U},
+                   .is_out_of_sync = flags.contains(0),
+                   .is_rebuilding = flags.contains(3),
+                   .is_offline = flags.contains(4)},
+                  {}};
+    next.uncommitted_absences = list_uncommitted_absences(layout, committed, next).bits;
+    EXPECT_EQ(list_outdated_members(layout, next).bits, flags.contains(0) && state != 1 ? 1 : 0) << state;
+  }
+}
+
 TEST(TakeoverOrderTest, NoTwoStandbysHaveTheSamePosition) {
   for (uint32_t count = 2; count <= 5; ++count) {
     for (uint32_t previous_rank = 0; previous_rank < count; ++previous_rank) {

@@ -118,9 +118,11 @@ class Controller::Implementation {
     co_return co_await active->commit_accepted_losses(deadline);
   }
 
-  Task<Status> hand_over(HandOverCause cause) {
+  Task<Status> hand_over(HandOverCause cause, std::optional<uint32_t> successor_rank) {
     const auto task_entry = tasks_.enter();
-    const auto end_term = [this, cause](const std::shared_ptr<ActiveSet>& active) { return drain_term(active, cause); };
+    const auto end_term = [this, cause, successor_rank](const std::shared_ptr<ActiveSet>& active) {
+      return drain_term(active, cause, successor_rank);
+    };
     const Result<uint64_t> term = co_await run_when_ready(Requirement::kService, end_term);
     ECVOL_CO_RETURN_IF_ERROR(term.status());
     const Duration timeout = Timeouts(resources.options).hand_over_timeout;
@@ -173,12 +175,14 @@ class Controller::Implementation {
   }
 
   // Returns the term that has ended.
-  Task<Result<uint64_t>> drain_term(std::shared_ptr<ActiveSet> active, HandOverCause cause) {
+  Task<Result<uint64_t>> drain_term(std::shared_ptr<ActiveSet> active, HandOverCause cause,
+                                    std::optional<uint32_t> successor_rank) {
     if (std::exchange(is_handing_over_, true)) co_return absl::FailedPreconditionError("a hand-over is in progress");
     has_handed_over_ = cause == HandOverCause::kOperator;
     event_handler_({EventSeverity::kInfo, "hand_over_started",
                     has_handed_over_ ? "handing the set over at the operator's request"
                                      : "handing the set over, because a controller of a lower rank is ready"});
+    if (successor_rank) active->get_membership().set_successor(*successor_rank);
     // After an incomplete drain the successor replays the journal.
     (co_await active->drain()).IgnoreError();
     standby_options_.hand_over_deadline = get_time() + Timeouts(resources.options).hand_over_timeout;
@@ -297,7 +301,11 @@ class Controller::Implementation {
     {
       const std::lock_guard lock(mutex_);
       if (newest != nullptr) {
-        standby_status_ = describe_checkpoint(newest->set_uuid, newest->layout, newest->checkpoint, reachable);
+        // An agent holds the active controller's errors only if this status has k members in sync.
+        Checkpoint checkpoint = newest->checkpoint;
+        for (const uint32_t member : newest->layout.get_all_members() & BitMask{checkpoint.uncommitted_absences})
+          checkpoint.slots[member].is_out_of_sync = false;
+        standby_status_ = describe_checkpoint(newest->set_uuid, newest->layout, checkpoint, reachable);
         // Only the state log names the damaged members, and a standby does not read it.
         if (newest->checkpoint.has_bad_blocks) {
           standby_status_.tolerated_failure_count = standby_status_.tolerated_server_failure_count =
@@ -435,8 +443,8 @@ Task<Status> Controller::stop(StopMode mode) {
   return run_on(*implementation_->resources.executors.control, implementation_->stop(mode));
 }
 
-Task<Status> Controller::hand_over(HandOverCause cause) {
-  return run_on(*implementation_->resources.executors.control, implementation_->hand_over(cause));
+Task<Status> Controller::hand_over(HandOverCause cause, std::optional<uint32_t> successor_rank) {
+  return run_on(*implementation_->resources.executors.control, implementation_->hand_over(cause, successor_rank));
 }
 
 void Controller::record_client_contact() {

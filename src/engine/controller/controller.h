@@ -50,8 +50,8 @@ class Controller {
   Task<Status> stop(StopMode mode);
 
   // Ends the term as stop(kDrain) does, and becomes a standby. Returns once another controller runs. If none takes over
-  // within four leases, it fails and this one serves again.
-  Task<Status> hand_over(HandOverCause cause);
+  // within four leases, it fails and this one serves again. The standby of `successor_rank` precedes the others.
+  Task<Status> hand_over(HandOverCause cause, std::optional<uint32_t> successor_rank = std::nullopt);
   // An admitted client has begun a handshake, or one with a connection has sent a packet.
   void record_client_contact();
 

@@ -234,6 +234,9 @@ struct Checkpoint {
   uint64_t refuted_term = 0;  // No takeover of this term or a lower one may succeed this checkpoint (M4).
   // A bit for each member whose disk answers with an error of its own, which a standby would get too (M10).
   uint64_t failing_members = 0;
+  // A bit for each member whose record as out of sync is not known to be committed, so that no write has omitted it.
+  uint64_t uncommitted_absences = 0;
+  uint32_t successor_number = 0;  // 1 + the rank of the standby that a hand-over has checked, or 0 (M16).
 
   static void visit_tagged_fields(auto& self, auto& archive) {
     archive.visit_required(1, self.id);
@@ -261,6 +264,8 @@ struct Checkpoint {
     archive.visit_required(23, self.refuted_term);
     archive.visit_ignorable(24, self.failing_members);
     archive.visit_ignorable(25, self.scrub.unverified_sections);
+    archive.visit_ignorable(26, self.uncommitted_absences);
+    archive.visit_ignorable(27, self.successor_number);
   }
   // Generates `hash_secret` if it is empty, and returns it.
   Bytes ensure_hash_secret();

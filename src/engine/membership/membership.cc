@@ -5,6 +5,7 @@
 #include "engine/membership/drive_records.h"
 #include "engine/membership/failure_monitor.h"
 #include "engine/membership/slow_disk_monitor.h"
+#include "engine/takeover/takeover_order.h"
 
 namespace ecvol {
 namespace {
@@ -235,6 +236,7 @@ Checkpoint Membership::build_checkpoint() {
   }
   if (lost_members.get_count() <= context_.layout.parity_count && !is_recovery_blocked_) serving_time_ = get_time();
   state.failing_members = failing_members.bits;
+  state.uncommitted_absences = list_uncommitted_absences(layout_, committed_, state).bits;
   state.can_serve = get_time() - serving_time_ < context_.options.lease_duration;
   // The disks of a server that shuts down may stop before the controller, so only a longer outage counts as known.
   if (is_in_service_ && !sessions_.awaits_late_members && !sessions_.has_excess_loss())

@@ -57,6 +57,10 @@ class Membership {
     checkpointer_.request_checkpoint(Urgency::kNow);
     sessions_.changed.notify_all();
   }
+  void set_successor(uint32_t rank) {
+    table_.state.successor_number = rank + 1;
+    checkpointer_.request_checkpoint(Urgency::kNow);
+  }
   // The caller requests a checkpoint for its changes.
   ScrubRecord& get_scrub_record() { return table_.state.scrub; }
   ChecksumRecord& get_checksum_record() { return table_.state.checksums; }

@@ -367,10 +367,7 @@ bool Standby::should_take_over(const Superblock& newest, const Activity& activit
   // A takeover that cannot write those disks would only depose the controller, and leave its clients without replies.
   const BitMask unusable = activity.slow | BitMask{newest.checkpoint.failing_members};
   const Layout& layout = newest.layout;
-  BitMask usable = activity.live - unusable;
-  for (const uint32_t member : layout.get_all_members()) {
-    if (newest.checkpoint.slots[member].is_out_of_sync) usable.erase(member);
-  }
+  BitMask usable = activity.live - unusable - list_outdated_members(layout, newest.checkpoint);
   const bool is_able =
       usable.get_count() >= layout.data_count || (activity.silent - unusable).get_count() > layout.parity_count;
   able_time_ = is_able ? able_time_.value_or(get_time()) : std::optional<TimePoint>();
@@ -383,7 +380,8 @@ bool Standby::should_take_over(const Superblock& newest, const Activity& activit
 bool Standby::is_own_turn(const Superblock& newest) {
   if (!vacancy_time_) vacancy_time_ = get_time();
   const uint32_t standby_count =
-      count_preceding_standbys(options_, newest.checkpoint.controller_rank, standby_options_.has_handed_over);
+      count_preceding_standbys(options_, newest.checkpoint.controller_rank, standby_options_.has_handed_over,
+                               newest.checkpoint.successor_number);
   return get_time() >=
          std::max(*vacancy_time_ + standby_count * timeouts_.takeover_step, standby_options_.hand_over_deadline);
 }
@@ -595,6 +593,7 @@ Task<Result<TakeoverResult>> Standby::take_over(const DiskScan& scan, Activity a
   Checkpoint& checkpoint = result.newest.checkpoint;
   checkpoint.controller_rank = options_.rank;
   checkpoint.hears_no_client = false;
+  checkpoint.successor_number = 0;
   const std::vector<ReservedDisks::Disk>& disks = result.reservations->get_disks();
   // With only k members, the one disk that knows the old lease may have lost its last heartbeats (P6).
   const bool has_spare_member = loaded->assembly.disk_by_member.size() > result.newest.layout.data_count;
