@@ -22,10 +22,11 @@ class ServerMaintenance {
   // Returns the reports on which the answer rests.
   Result<std::vector<SetReport>> check_stop(bool may_lose_redundancy) const {
     std::vector<SetReport> reports = query_sets();
+    const std::set<std::string> maintenance_servers = list_servers_in_maintenance(client_.get_fleet().servers, reports);
     std::vector<std::string> reasons;
     for (const SetReport& report : reports) {
-      if (const Status status = check_server_stop(report, server_, may_lose_redundancy); !status.ok())
-        reasons.push_back(get_message(status));
+      const Status status = check_server_stop(report, server_, may_lose_redundancy, maintenance_servers);
+      if (!status.ok()) reasons.push_back(get_message(status));
     }
     if (reasons.empty()) return reports;
     return make_error(ErrorCode::kFailedPrecondition, "server {} must not stop: {}", server_.name,
@@ -86,22 +87,36 @@ class ServerMaintenance {
         ECVOL_RETURN_IF_ERROR(status);
       }
     }
-    for (const SetReport& report : reports) ECVOL_RETURN_IF_ERROR(move_active_controller(*report.set));
+    const std::set<std::string> maintenance_servers = list_servers_in_maintenance(client_.get_fleet().servers, reports);
+    for (const SetReport& report : reports)
+      ECVOL_RETURN_IF_ERROR(move_active_controller(*report.set, maintenance_servers));
     return {};
   }
 
   // send_change() could repeat the request at the successor, which would hand the set back.
-  Status move_active_controller(const FleetSet& set) const {
+  Status move_active_controller(const FleetSet& set, const std::set<std::string>& maintenance_servers) const {
+    // The controller knows neither which server stops nor which others are in maintenance. One of 5.0.0 accepts no
+    // successor's rank, so that is named only if a standby is on such a server.
+    const bool names_successor =
+        std::ranges::count_if(set.controllers, [&](const FleetController& controller) {
+          return controller.server == server_.name || maintenance_servers.contains(controller.server);
+        }) > 1;
     Status status = make_error(ErrorCode::kUnavailable, "it is still active on the server");
     for (size_t attempt_count = 0;; ++attempt_count) {
-      const SetReport report = client_.query_set(set);
+      const SetReport report = client_.query_set(set, {.awaits_standbys = names_successor});
       if (!report.status.ok()) return {ErrorCode::kUnavailable, describe_set_error(report, report.status.status())};
       const FleetController& controller = set.controllers[report.active_rank];
       if (controller.server != server_.name) return {};
       if (attempt_count == set.controllers.size())
         return make_error(status.code(), "set {}: {}", set.name, get_message(status));
+      Json arguments = Json::object();
+      if (names_successor) {
+        const std::optional<uint32_t> rank = find_remaining_controller(report, server_, maintenance_servers);
+        if (!rank) return make_error(ErrorCode::kUnavailable, "set {} has no ready controller left", set.name);
+        arguments["successor_rank"] = *rank;
+      }
       const Result<Json> response =
-          client_.make_client(controller, kForcedClaimTimeout).send_request("controller/hand-over");
+          client_.make_client(controller, kForcedClaimTimeout).send_request("controller/hand-over", arguments);
       if (!response.ok()) status = response.status();
     }
   }

@@ -183,6 +183,20 @@ def test_rolling_restart_under_load_fails_no_request_and_starts_no_rebuild(start
     assert pod.count_log_lines("rebuild_started") == 0
 
 
+def test_controller_on_a_server_in_maintenance_neither_counts_nor_takes_over(start_cluster):
+    pod = Pod(start_cluster, 5, 1, "engine.lease_duration=2s")
+    servers = [controller["server"] for controller in pod.cluster.controllers]
+    pod.run_fleet("server", "maintenance", servers[1])
+    pod.cluster.run_verb("kill", "controller2")
+    for verb in ("ok-to-stop", "maintenance"):
+        assert "no ready controller" in pod.run_fleet("server", verb, servers[0], "--yes", expected_status=1).stderr
+    pod.cluster.run_verb("restart", "controller2")
+    wait_until(lambda: pod.run_fleet("server", "ok-to-stop", servers[0], "--yes", expected_status=None).returncode == 0,
+               "the permission to stop")
+    pod.run_fleet("server", "maintenance", servers[0], "--yes")
+    assert [controller["is_active"] for controller in pod.list_sets()[0]["controllers"]] == [False, False, True]
+
+
 def test_second_server_is_refused_and_nothing_changes(start_cluster):
     pod = Pod(start_cluster, 6, 2)
     for _ in range(2):

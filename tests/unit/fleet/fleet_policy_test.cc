@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "base/buffer.h"
-#include "unit/base/known_bug.h"
 
 namespace ecvol {
 namespace {
@@ -26,7 +25,10 @@ class FleetPolicyTest : public testing::Test {
                                 .state = MemberState::kInSync,
                                 .is_reachable = true});
     }
-    return {.set = &set, .controllers = {status, SetStatus()}, .status = status, .response = Json()};
+    return {.set = &set,
+            .controllers = {status, SetStatus{.members = status.members}},
+            .status = status,
+            .response = Json()};
   }
 
   const FleetSet first_{.name = "a", .controllers = {{.server = "s0"}, {.server = "s1"}}};
@@ -82,12 +84,47 @@ TEST_F(FleetPolicyTest, StopOfAFailingMemberNeedsKOtherMembers) {
 
 // The offline member is all that `maintenance s1` leaves in the set's status.
 TEST_F(FleetPolicyTest, ControllerOnAServerInMaintenanceDoesNotCountAsRemaining) {
-  expect_known_bug("the last controller may stop", [this] {
-    SetReport report = make_report(first_);
-    report.status->tolerated_failure_count = 1;
-    report.status->members[1] = {.index = 1, .address = "nbd://s1:7001", .is_offline = true, .server = "s1"};
-    EXPECT_FALSE(check_server_stop(report, server_, true).ok()) << "the last controller may stop";
-  });
+  SetReport report = make_report(first_);
+  report.status->tolerated_failure_count = 1;
+  report.status->members[1] = {.index = 1, .address = "nbd://s1:7001", .is_offline = true, .server = "s1"};
+  const std::vector<FleetServer> servers = {server_, {.name = "s1"}, {.name = "s9"}};
+  const std::set<std::string> maintenance_servers = list_servers_in_maintenance(servers, {report});
+  EXPECT_THAT(maintenance_servers, testing::ElementsAre("s1"));
+  EXPECT_FALSE(check_server_stop(report, server_, true, maintenance_servers).ok());
+
+  // `disk offline` of one of the server's drives is no maintenance of the server.
+  SetReport other_report = make_report(second_);
+  other_report.status->members[1].server = "s1";
+  EXPECT_THAT(list_servers_in_maintenance(servers, {report, other_report}), testing::IsEmpty());
+}
+
+TEST_F(FleetPolicyTest, ReturnWaitsUntilAStandbyReachesTheMembers) {
+  SetReport report = make_report(first_);
+  EXPECT_EQ(check_server_return(report, server_), Status());
+  report.controllers[1]->members[0].is_reachable = false;
+  EXPECT_THAT(get_message(check_server_return(report, server_)), testing::HasSubstr("no standby"));
+  report.controllers[1] = absl::UnavailableError("no answer");
+  EXPECT_EQ(check_server_return(report, server_), Status());
+}
+
+TEST_F(FleetPolicyTest, ApprovedStopLeavesAControllerThatReachesTheOtherMembers) {
+  const FleetSet set{.name = "a", .controllers = {{.server = "s0"}, {.server = "s1"}, {.server = "s2"}}};
+  // Four bits for the members that each standby reaches, and one bit for the maintenance of each one's server.
+  for (uint32_t state = 0; state < 1U << 10; ++state) {
+    SetReport report = make_report(set);
+    report.controllers.push_back(report.controllers[1]);
+    std::set<std::string> maintenance_servers;
+    std::optional<uint32_t> expected_rank;
+    for (const uint32_t rank : {2, 1}) {
+      const uint32_t bits = state >> 5 * (rank - 1) & 0b11111;
+      for (MemberStatus& member : report.controllers[rank]->members)
+        member.is_reachable = (bits >> member.index & 1) != 0;
+      if (bits >= 0b10000) maintenance_servers.insert(set.controllers[rank].server);
+      if (bits >> 1 == 0b0111) expected_rank = rank;
+    }
+    EXPECT_EQ(find_remaining_controller(report, server_, maintenance_servers), expected_rank) << state;
+    EXPECT_EQ(check_server_stop(report, server_, true, maintenance_servers).ok(), expected_rank.has_value()) << state;
+  }
 }
 
 }  // namespace
