@@ -4,10 +4,10 @@
 
 | Symptom | Cause | State |
 |---|---|---|
-| With the third controller stopped, `maintenance s2` and `maintenance s1 --yes` both said "may stop". The set was then down. | Nothing records a maintenance. It only takes members offline, so the standby on s2 counts as ready. | Open |
-| Only rank 2 passed the hand-over's check. Rank 1, which lacked a link, took over and left the set without redundancy. | The hand-over names no successor, so the ranks decide. | Open |
+| With the third controller stopped, `maintenance s2` and `maintenance s1 --yes` both said "may stop". The set was then down. | Nothing records a maintenance. It only takes members offline, so the standby on s2 counts as ready. | Fixed for a server with members: it is in maintenance if all of them are offline. The command then names the successor. `FleetPolicyTest.ControllerOnAServerInMaintenanceDoesNotCountAsRemaining`, `test_controller_on_a_server_in_maintenance_neither_counts_nor_takes_over` |
+| Only rank 2 passed the hand-over's check. Rank 1, which lacked a link, took over and left the set without redundancy. | The hand-over names no successor, so the ranks decide. | Fixed: the checkpoint [names the successor](../choice-of-the-successor.md), and `ok-to-stop` counts only a standby that reaches the members. `PartialPartitionTest.HandOverSelectsTheStandbyThatReachesEveryMember`, `FleetPolicyTest.ApprovedStopLeavesAControllerThatReachesTheOtherMembers` |
 | With p members dead, `ok-to-stop --yes` approved the stop of a failing member's server, and requests failed. | `tolerated_failure_count` omits a failing member and ends at 0, so that member's loss seemed free. | Fixed: the other servers must have k members in sync. `FleetPolicyTest.StopOfAFailingMemberNeedsKOtherMembers` |
 
-No fix of the open two has been tried. They need a stored maintenance, and a successor's rank in the last checkpoint of a term.
+**Open.** A server that has controllers and no member leaves no record. That needs a stored maintenance, which has not been tried. Distrusting every such server would refuse each stop in a pod with separate controller machines.
 
-**Expected failures.** `FleetPolicyTest.ControllerOnAServerInMaintenanceDoesNotCountAsRemaining`, `PartialPartitionTest.HandOverSelectsTheStandbyThatReachesEveryMember`.
+**Expected failure.** `test_maintenance_of_a_server_without_members_counts`.

@@ -6,6 +6,7 @@ import random
 import secrets
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -195,6 +196,23 @@ def test_controller_on_a_server_in_maintenance_neither_counts_nor_takes_over(sta
                "the permission to stop")
     pod.run_fleet("server", "maintenance", servers[0], "--yes")
     assert [controller["is_active"] for controller in pod.list_sets()[0]["controllers"]] == [False, False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only offline members record a maintenance")
+def test_maintenance_of_a_server_without_members_counts(start_cluster):
+    """The controllers are on the servers 5, 0 and 1, and server 5 has only a blank drive."""
+    pod = Pod(start_cluster, 6, 1, "engine.lease_duration=2s", extra_disk_count=1)
+
+    def may_stop(server):
+        return pod.run_fleet("server", "ok-to-stop", server, expected_status=None).returncode == 0
+
+    pod.cluster.run_verb("kill", "controller2")
+    wait_until(lambda: may_stop("server5"), "the permission to stop")
+    pod.run_fleet("server", "maintenance", "server5")
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        if may_stop("server0"):
+            pytest.fail("the last controller in service may stop")
 
 
 def test_second_server_is_refused_and_nothing_changes(start_cluster):
