@@ -21,9 +21,8 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A standby interrupts the controller several times](slow-disks-starve-the-lease.md) | `SlowWriteStandbyTest.NeverPreemptsTheController` |
 | [Slow senders can delay another volume's requests of over 2 MiB](one-tenant-stalls-another.md) | `test_almost_complete_payloads_do_not_hold_up_another_volume` |
 | [A guest with a qcow2 image gets I/O errors until it is started again](outage-at-a-migration-closes-a-qcow2-image.md) | `test_qcow2_image_is_usable_after_a_failed_migration[True]` |
-| [A controller that has lost two links can stop its set](partial-partition-stops-a-set.md) | `PartialPartitionTest.StandbyTakesOverDespiteAnUncommittedAbsence`, `PartialPartitionTest.SetSurvivesTheDeathOfAServerThatHasLostTwoLinks` |
-| [`fleet server maintenance` can approve too much](maintenance-misjudges-the-standbys.md) | `FleetPolicyTest.ControllerOnAServerInMaintenanceDoesNotCountAsRemaining`, `PartialPartitionTest.HandOverSelectsTheStandbyThatReachesEveryMember` |
-| [A pod's blank drive can miss the member that needs it](blank-drives-miss-their-members.md) | `test_drive_borrowed_for_a_dead_drive_is_not_given_to_a_rebooting_server`, `SetPlanTest.EverySetCanUseTheReserveWithOneParity` |
+| [A server that loses links and then dies can stop its set](partial-partition-stops-a-set.md) | `PartialPartitionTest.SetSurvivesTheDeathOfAServerBeforeItsHandOver` |
+| [`fleet server maintenance` leaves no record on a server without members](maintenance-misjudges-the-standbys.md) | `test_maintenance_of_a_server_without_members_counts` |
 | [The end of a copy stops the set while its local source holds a hung read](hung-read-stops-the-switch-of-a-copy.md) | `DegradedSetTest.HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy` |
 | [A hung local drive stops a controller that opens it while one of its queue limits is being written](queue-limit-of-a-hung-drive-blocks-the-control-thread.md) | None |
 | [Trims of hundreds of clones at once can take over 30 s each](simultaneous-trims-exceed-a-guests-timeout.md) | None |
