@@ -2,7 +2,7 @@
 
 An independent test by a model showed that a set could [stay with a controller that reached too few members](bugs/partial-partition-stops-a-set.md), and that [a hand-over went to an unchecked standby](bugs/maintenance-misjudges-the-standbys.md). The changes only decide who attempts a takeover, and when. Reservations, promises and the lease (M4, M5) are unchanged, so a wrong choice costs a pause and no data.
 
-The rejected options were judged on paper, and none was built.
+Only the automatic hand-over was built and then rejected. The other rejected options were judged on paper.
 
 ## Which absences count
 
@@ -24,13 +24,8 @@ The rejected options were judged on paper, and none was built.
 | Option | Verdict |
 |---|---|
 | A standby that reads an absent member displaces the controller | It breaks M10, has no drain, and knows nothing of the hosts. |
-| The controller asks the standbys, and hands the set over | Chosen. `find_redundancy_gain` decides from the statuses. |
+| The controller asks the standbys, and hands the set over | Built in fed05014, and reverted. |
 
-The successor must reach every member that the controller reaches, a further one, and as many hosts. These rules keep the set from moving in circles:
+That successor had to reach every member that the controller reached, a further one, and as many hosts. The controller first failed to read the member's superblock itself, and reported `has_handed_over` afterwards, so that the set could not move in circles. In a 4+2 pod with two cut links, both members were in sync again 2.4 s after their absence, no request failed, and the set survived the death of the first server.
 
-- A standby proves only that it reads a superblock. The controller therefore tries the same read, and stays if that succeeds. This excludes a disk that is full, evicted or hangs on writes.
-- The gain must last for `absence_timeout` and still hold after that read, because a standby notices a dead disk later.
-- The controller reports `has_handed_over` afterwards, which excludes it from this hand-over and from the failback. With c controllers, a series has at most c − 1 of these hand-overs.
-- A controller displaces a successor that cannot serve, which clears that flag. So its next attempt waits for 30 s, and twice as long each time until the set is healthy.
-
-The cost is that a controller does not get its set back after its link has returned, until it is restarted.
+An independent test by a model then found that it strands clients. A count of recent hosts does not prove that every client reaches the successor: a host's link may have failed since its last contact, and a client without an agent may know one address only. The flag that prevents circles also prevents the failback, so a short loss of one link can cut such a client off for good. The next attempt needs a current confirmation from each client, or a failback once the link has returned. A server that dies before the catch-up would still stop the set.

@@ -21,7 +21,7 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [A standby interrupts the controller several times](slow-disks-starve-the-lease.md) | `SlowWriteStandbyTest.NeverPreemptsTheController` |
 | [Slow senders can delay another volume's requests of over 2 MiB](one-tenant-stalls-another.md) | `test_almost_complete_payloads_do_not_hold_up_another_volume` |
 | [A guest with a qcow2 image gets I/O errors until it is started again](outage-at-a-migration-closes-a-qcow2-image.md) | `test_qcow2_image_is_usable_after_a_failed_migration[True]` |
-| [A server that loses links and then dies can stop its set](partial-partition-stops-a-set.md) | `PartialPartitionTest.SetSurvivesTheDeathOfAServerBeforeItsHandOver` |
+| [A server that loses links and then dies can stop its set](partial-partition-stops-a-set.md) | `PartialPartitionTest.SetSurvivesTheDeathOfAServerThatHasLostTwoLinks` |
 | [`fleet server maintenance` leaves no record on a server without members](maintenance-misjudges-the-standbys.md) | `test_maintenance_of_a_server_without_members_counts` |
 | [The end of a copy stops the set while its local source holds a hung read](hung-read-stops-the-switch-of-a-copy.md) | `DegradedSetTest.HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy` |
 | [A hung local drive stops a controller that opens it while one of its queue limits is being written](queue-limit-of-a-hung-drive-blocks-the-control-thread.md) | None |

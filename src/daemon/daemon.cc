@@ -205,8 +205,7 @@ Status Daemon::start_services() {
     add_monitoring_routes(*monitoring_server_);
     monitoring_server_->start_serving(*std::move(monitoring_listener));
   }
-  hand_over_coordinator_.emplace(configuration_, *export_provider_, connector_, threads_.get_service_loop(),
-                                 event_log_);
+  hand_over_coordinator_.emplace(configuration_, *export_provider_, threads_.get_service_loop(), event_log_);
   const auto get_pod_options = [this] {
     const std::lock_guard lock(reload_mutex_);
     return loaded_configuration_.pod;

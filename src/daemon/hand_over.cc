@@ -3,8 +3,6 @@
 #include <absl/strings/str_join.h>
 
 #include "admin/health.h"
-#include "base/task_group.h"
-#include "engine/checkpoint/disk_handle.h"
 
 namespace ecvol {
 namespace {
@@ -12,8 +10,6 @@ namespace {
 constexpr Duration kPeerTimeout = 1s;
 constexpr Duration kMaxPeerPollInterval = 1s;
 constexpr Duration kMaxFailbackDelay = 24h;
-constexpr Duration kLinkPollInterval = 250ms;
-constexpr Duration kMinLinkBackoff = 30s;
 
 Result<SetStatus> query_peer(const Configuration& configuration, uint32_t rank) {
   Result<SetStatus> status = AdminClient("http://" + configuration.controllers[rank], kPeerTimeout).get_status();
@@ -60,18 +56,6 @@ std::optional<uint32_t> choose_successor(const SetStatus& active, std::vector<Se
   return best == standbys.end() ? std::nullopt : std::optional(best->rank);
 }
 
-std::optional<RedundancyGain> find_redundancy_gain(const SetStatus& active, std::vector<SetStatus> standbys) {
-  // A controller that cannot serve is displaced without its help (M10).
-  if (!is_serving(active) || active.state == SetState::kUnavailable) return std::nullopt;
-  std::erase_if(standbys, [&](const SetStatus& standby) {
-    return standby.has_handed_over || standby.recent_host_count < active.recent_host_count;
-  });
-  const std::optional<uint32_t> rank = choose_successor(active, standbys);
-  if (!rank) return std::nullopt;
-  const BitMask members = list_gained_members(active, *std::ranges::find(standbys, *rank, &SetStatus::rank));
-  return members.is_empty() ? std::nullopt : std::optional(RedundancyGain{*rank, members});
-}
-
 KnownSet query_served_set(const Configuration& configuration) {
   for (uint32_t rank = 0; rank < configuration.controllers.size(); ++rank) {
     if (rank == configuration.engine.rank) continue;
@@ -88,17 +72,14 @@ KnownSet query_served_set(const Configuration& configuration) {
 }
 
 HandOverCoordinator::HandOverCoordinator(const Configuration& configuration, const ExportProvider& provider,
-                                         DiskConnector& connector, Executor& executor, EventLog& event_log)
+                                         Executor& executor, EventLog& event_log)
     : configuration_(configuration),
       provider_(provider),
       controller_(provider.get_controller()),
-      connector_(connector),
       executor_(executor),
       event_log_(event_log) {
   if (configuration.engine.rank != 0 && configuration.failback_delay > Duration::zero())
     failback_thread_ = std::jthread(std::bind_front(&HandOverCoordinator::run_failback, this));
-  if (configuration.controllers.size() > 1)
-    link_thread_ = std::jthread(std::bind_front(&HandOverCoordinator::watch_links, this));
 }
 
 Result<SetStatus> HandOverCoordinator::query_successor(uint32_t rank, const SetStatus& own_status) const {
@@ -164,62 +145,6 @@ void HandOverCoordinator::run_failback(const std::stop_token& stop_token) {
     event_log_.record_event({EventSeverity::kWarning, "failback_failed",
                              fmt::format("the set did not return to rank {}: {}; the next attempt waits for {} s",
                                          *rank, get_message(status), to_seconds(delay))});
-  }
-}
-
-std::optional<RedundancyGain> HandOverCoordinator::query_redundancy_gain(SetStatus own_status) const {
-  const auto is_lost = [](const MemberStatus& member) { return !member.is_reachable && !member.is_offline; };
-  if (!is_serving(own_status) || std::ranges::none_of(own_status.members, is_lost)) return std::nullopt;
-  own_status.recent_host_count = provider_.count_recent_hosts();
-  std::vector<SetStatus> standbys;
-  for (uint32_t rank = 0; rank < configuration_.controllers.size(); ++rank) {
-    if (rank == configuration_.engine.rank) continue;
-    if (Result<SetStatus> status = query_peer(configuration_, rank); status.ok())
-      standbys.push_back(*std::move(status));
-  }
-  return find_redundancy_gain(own_status, std::move(standbys));
-}
-
-bool HandOverCoordinator::has_lost_link(const SetStatus& own_status, BitMask members) const {
-  std::vector<Task<Result<Superblock>>> probes;
-  for (const uint32_t member : members) {
-    probes.push_back(
-        probe_superblock(connector_, own_status.members[member].address, configuration_.engine.absence_timeout));
-  }
-  return !std::ranges::all_of(start_with_future(executor_, run_all(std::move(probes))).get(), &Result<Superblock>::ok);
-}
-
-void HandOverCoordinator::watch_links(const std::stop_token& stop_token) {
-  using Clock = std::chrono::steady_clock;
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopped;
-  std::optional<RedundancyGain> previous_gain;
-  TimePoint check_time;
-  TimePoint backoff_end_time;
-  Duration backoff = kMinLinkBackoff;
-  while (!stopped.wait_for(lock, stop_token, kLinkPollInterval, [&] { return stop_token.stop_requested(); })) {
-    if (Clock::now() < backoff_end_time) continue;
-    const SetStatus own_status = controller_.get_status();
-    if (own_status.state == SetState::kHealthy) backoff = kMinLinkBackoff;
-    const std::optional<RedundancyGain> gain = query_redundancy_gain(own_status);
-    // A standby notices a dead disk up to one timeout later than this controller.
-    if (std::exchange(previous_gain, gain) != gain) check_time = Clock::now() + configuration_.engine.absence_timeout;
-    if (!gain || Clock::now() < check_time) continue;
-    previous_gain.reset();
-    if (!has_lost_link(own_status, gain->members) || query_redundancy_gain(controller_.get_status()) != gain ||
-        stop_token.stop_requested()) {
-      continue;
-    }
-    const Status status =
-        start_with_future(executor_, controller_.hand_over(HandOverCause::kLostLinks, gain->successor_rank)).get();
-    // Also after a success, because this controller displaces a successor that cannot serve.
-    backoff_end_time = Clock::now() + backoff;
-    backoff = std::min(2 * backoff, kMaxFailbackDelay);
-    if (status.ok()) continue;
-    event_log_.record_event({EventSeverity::kWarning, "hand_over_failed",
-                             fmt::format("the set did not move to rank {}, which reaches more members: {}",
-                                         gain->successor_rank, get_message(status))});
   }
 }
 

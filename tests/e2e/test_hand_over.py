@@ -1,6 +1,5 @@
 """The set moves between its controllers: on request, back to rank 0, and to one that the clients reach."""
 
-import re
 import time
 from urllib.parse import urlsplit
 
@@ -100,41 +99,6 @@ def test_set_returns_to_rank_0_only_when_the_hosts_reach_it(namespace_cluster, s
     cluster.run_in_namespace("nft", "delete table inet outage")
     start_agent(cluster)
     wait_for_service(cluster, 0)
-
-
-@pytest.mark.parametrize("namespace_cluster", [
-    ["--servers", 5, "--data", 3, "--parity", 2, LONG_LEASE, "--controller-argument=--set=failback_delay=0",
-     "--controller-argument=--set=engine.absence_timeout=3s", "--controller-argument=--set=engine.io_timeout=15s"]
-], indirect=True)
-def test_set_moves_to_the_standby_that_reaches_a_lost_member(namespace_cluster):
-    cluster = namespace_cluster
-    for rank in (1, 2):
-        wait_for_standby(cluster, rank)
-    process_id = (cluster.directory / "controller2.pid").read_text().split()[0]
-    disk_port = urlsplit(cluster.get_status()["members"][4]["address"]).port
-    sockets = cluster.run_in_namespace("ss", "-Htnp", f"dport = :{disk_port}").stdout
-    kept_ports = re.findall(rf":(\d+)\s+\S+:{disk_port}\s+users:.*pid={process_id},", sockets)
-    # Only the present connections of rank 2 still reach member 4.
-    cluster.run_in_namespace("nft", "add table inet outage; add chain inet outage input { type filter hook input "
-                             f"priority 0; }}; add rule inet outage input tcp dport {disk_port} "
-                             f"tcp sport != {{ {', '.join(kept_ports)} }} drop")
-    wait_until(lambda: cluster.get_status()["is_active"], "the hand-over to rank 2")
-    cluster.run_in_namespace("nft", "delete table inet outage")
-    wait_for_service(cluster, 2)
-    cluster.select_controller(0)
-    assert cluster.get_status()["has_handed_over"]
-    assert "a standby reaches more members" in cluster.run_admin("events").stdout
-
-
-def test_set_stays_with_its_controller_after_the_loss_of_a_disk(start_cluster):
-    cluster = start_cluster("--servers", 5, LONG_LEASE, data=3, parity=2, disk_size="128MiB")
-    wait_for_standby(cluster, 1)
-    cluster.select_controller(0)
-    cluster.run_verb("kill", "disk3")
-    cluster.run_verb("pause", "disk4")
-    wait_until(lambda: not any(member["is_reachable"] for member in cluster.get_status()["members"][3:]), "the losses")
-    time.sleep(4)
-    assert "hand_over_started" not in cluster.run_admin("events").stdout
 
 
 def test_idle_client_keeps_its_controller_while_another_one_asks_only_the_standby(start_cluster, start_client):

@@ -82,21 +82,7 @@ TEST_F(PartialPartitionTest, StandbyReportsAnUncommittedAbsenceAsInSync) {
   EXPECT_TRUE(nodes_[1]->controller->get_status().is_active);
 }
 
-// The daemon requests this hand-over, because only it knows what the standbys reach.
 TEST_F(PartialPartitionTest, SetSurvivesTheDeathOfAServerThatHasLostTwoLinks) {
-  for (const uint32_t member : {3, 4}) cut_link(0, member);
-  for (const uint32_t member : {3, 4}) set_.wait_for_member_state(member, MemberState::kAbsent);
-  set_.require_ok(set_.write_blocks(volume_, 0, 64));
-  set_.require_ok(set_.call(set_.get_controller().hand_over(HandOverCause::kLostLinks, /*successor_rank=*/1)));
-  EXPECT_TRUE(set_.get_status().has_handed_over);
-  set_.run_for(1s);
-  cluster_.crash_controller(*nodes_[0]);
-  set_.get_disk(0).power_off();
-  set_.run_for(3s);
-  verify_service(1);
-}
-
-TEST_F(PartialPartitionTest, SetSurvivesTheDeathOfAServerBeforeItsHandOver) {
   expect_known_bug("no controller serves", [this] {
     for (const uint32_t member : {3, 4}) cut_link(0, member);
     for (const uint32_t member : {3, 4}) set_.wait_for_member_state(member, MemberState::kAbsent);

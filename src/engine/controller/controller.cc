@@ -178,12 +178,10 @@ class Controller::Implementation {
   Task<Result<uint64_t>> drain_term(std::shared_ptr<ActiveSet> active, HandOverCause cause,
                                     std::optional<uint32_t> successor_rank) {
     if (std::exchange(is_handing_over_, true)) co_return absl::FailedPreconditionError("a hand-over is in progress");
-    has_handed_over_ = cause != HandOverCause::kFailback;
-    const char* const message = cause == HandOverCause::kOperator ? "handing the set over at the operator's request"
-                                : cause == HandOverCause::kFailback
-                                    ? "handing the set over, because a controller of a lower rank is ready"
-                                    : "handing the set over, because a standby reaches more members";
-    event_handler_({EventSeverity::kInfo, "hand_over_started", message});
+    has_handed_over_ = cause == HandOverCause::kOperator;
+    event_handler_({EventSeverity::kInfo, "hand_over_started",
+                    has_handed_over_ ? "handing the set over at the operator's request"
+                                     : "handing the set over, because a controller of a lower rank is ready"});
     if (successor_rank) active->get_membership().set_successor(*successor_rank);
     // After an incomplete drain the successor replays the journal.
     (co_await active->drain()).IgnoreError();

@@ -32,7 +32,6 @@ enum class StopMode : uint8_t {
 enum class HandOverCause : uint8_t {
   kOperator,  // The controller then follows the other standbys, until its next term.
   kFailback,
-  kLostLinks,  // The successor reaches more members. The controller then follows the others, as after kOperator.
 };
 
 // Every method is thread-safe, and a returned task may be awaited on any executor. Operations fail with kAborted unless

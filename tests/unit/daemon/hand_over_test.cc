@@ -53,45 +53,5 @@ TEST(SuccessorChoiceTest, SuccessorLacksNoMemberAndNoOtherStandbyReachesMore) {
   }
 }
 
-TEST(SuccessorChoiceTest, OneHandOverLeavesNoStandbyWithMoreMembers) {
-  for (uint32_t state = 0; state < kPartitionCount * kControllerCount; ++state) {
-    Pod pod{.partition = state % kPartitionCount, .active_rank = state / kPartitionCount};
-    if (const auto gain = find_redundancy_gain(pod.get_status(pod.active_rank), pod.list_standbys())) {
-      ASSERT_TRUE(pod.reaches_more_members(gain->successor_rank, pod.active_rank)) << state;
-      ASSERT_EQ(gain->members,
-                pod.get_reachable_members(gain->successor_rank) - pod.get_reachable_members(pod.active_rank));
-      pod.handed_over_ranks.insert(std::exchange(pod.active_rank, gain->successor_rank));
-    }
-    for (uint32_t rank = 0; rank < kControllerCount; ++rank)
-      ASSERT_FALSE(pod.reaches_more_members(rank, pod.active_rank)) << state;
-    ASSERT_EQ(find_redundancy_gain(pod.get_status(pod.active_rank), pod.list_standbys()), std::nullopt) << state;
-  }
-}
-
-// As with a disk server that fails whichever controller is active.
-TEST(SuccessorChoiceTest, HandOversEndIfEachSuccessorLosesTheMember) {
-  Pod pod;
-  std::vector<uint32_t> ranks;
-  while (ranks.size() < 10) {
-    pod.partition = kPartitionCount - 1 - (1U << pod.active_rank * kMemberCount);
-    const auto gain = find_redundancy_gain(pod.get_status(pod.active_rank), pod.list_standbys());
-    if (!gain) break;
-    ranks.push_back(gain->successor_rank);
-    pod.handed_over_ranks.insert(std::exchange(pod.active_rank, gain->successor_rank));
-  }
-  EXPECT_EQ(ranks, std::vector<uint32_t>({1, 2}));
-}
-
-TEST(SuccessorChoiceTest, SetStaysForItsHostsAnOfflineMemberOrAnOutage) {
-  const Pod pod{.partition = kPartitionCount - 2};
-  std::vector<SetStatus> statuses(5, pod.get_status(0));
-  statuses[1].recent_host_count = 1;
-  statuses[2].members[0].is_offline = true;
-  statuses[3].members[0].disk_uuid = "replacement";
-  statuses[4].state = SetState::kUnavailable;
-  for (size_t index = 0; index < statuses.size(); ++index)
-    EXPECT_EQ(find_redundancy_gain(statuses[index], pod.list_standbys()).has_value(), index == 0) << index;
-}
-
 }  // namespace
 }  // namespace ecvol
