@@ -6,6 +6,7 @@
 |---|---|---|
 | With the third controller stopped, `maintenance s2` and `maintenance s1 --yes` both said "may stop". The set was then down. | Nothing records a maintenance. It only takes members offline, so the standby on s2 counts as ready. | Fixed for a server with members: it is in maintenance if all of them are offline. The command then names the successor. `FleetPolicyTest.ControllerOnAServerInMaintenanceDoesNotCountAsRemaining`, `test_controller_on_a_server_in_maintenance_neither_counts_nor_takes_over` |
 | Only rank 2 passed the hand-over's check. Rank 1, which lacked a link, took over and left the set without redundancy. | The hand-over names no successor, so the ranks decide. | Fixed: the checkpoint [names the successor](../choice-of-the-successor.md), and `ok-to-stop` counts only a standby that reaches the members. `PartialPartitionTest.HandOverSelectsTheStandbyThatReachesEveryMember`, `FleetPolicyTest.ApprovedStopLeavesAControllerThatReachesTheOtherMembers` |
+| Two concurrent `maintenance --yes` both said "may stop" for the last two controllers. | Each checked before the other had taken its members offline. | Fixed: each checks again afterwards. `test_concurrent_maintenances_keep_a_controller` |
 | With p members dead, `ok-to-stop --yes` approved the stop of a failing member's server, and requests failed. | `tolerated_failure_count` omits a failing member and ends at 0, so that member's loss seemed free. | Fixed: the other servers must have k members in sync. `FleetPolicyTest.StopOfAFailingMemberNeedsKOtherMembers` |
 
 **Open.** A server that has controllers and no member leaves no record. That needs a stored maintenance, which has not been tried. Distrusting every such server would refuse each stop in a pod with separate controller machines.

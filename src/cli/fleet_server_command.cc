@@ -87,7 +87,15 @@ class ServerMaintenance {
         ECVOL_RETURN_IF_ERROR(status);
       }
     }
-    const std::set<std::string> maintenance_servers = list_servers_in_maintenance(client_.get_fleet().servers, reports);
+    // Of two concurrent commands, the later one to get here sees the other's offline members.
+    const std::vector<SetReport> new_reports = query_sets();
+    const std::set<std::string> maintenance_servers =
+        list_servers_in_maintenance(client_.get_fleet().servers, new_reports);
+    for (const SetReport& report : new_reports) {
+      if (!report.status.ok()) return {ErrorCode::kUnavailable, describe_set_error(report, report.status.status())};
+      if (!find_remaining_controller(report, server_, maintenance_servers))
+        return make_error(ErrorCode::kUnavailable, "set {} has no ready controller left", report.set->name);
+    }
     for (const SetReport& report : reports)
       ECVOL_RETURN_IF_ERROR(move_active_controller(*report.set, maintenance_servers));
     return {};

@@ -215,6 +215,18 @@ def test_maintenance_of_a_server_without_members_counts(start_cluster):
             pytest.fail("the last controller in service may stop")
 
 
+def test_concurrent_maintenances_keep_a_controller(start_cluster):
+    pod = Pod(start_cluster, 5, 1, "engine.lease_duration=2s")
+    servers = [controller["server"] for controller in pod.cluster.controllers[:2]]
+    pod.cluster.run_verb("kill", "controller2")
+
+    def begin_maintenance(server):
+        return pod.run_fleet("server", "maintenance", server, "--yes", expected_status=None).returncode
+
+    with ThreadPoolExecutor() as executor:
+        assert list(executor.map(begin_maintenance, servers)) != [0, 0]
+
+
 def test_second_server_is_refused_and_nothing_changes(start_cluster):
     pod = Pod(start_cluster, 6, 2)
     for _ in range(2):
