@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace ecvol {
+namespace {
+
+// A measurement is too short to contain more than a few preemptions.
+constexpr double kTailSampleWeight = 0.25;
+
+}  // namespace
 
 void LatencyMonitor::end_interval(const TenantLatencies& totals) {
   interval_ = totals;
@@ -47,17 +53,32 @@ std::optional<MeanLatencies> LatencyMonitor::get_means() const {
   return MeanLatencies{sums.measured / request_count, sums.baseline / request_count};
 }
 
-void LatencyMonitor::add_to_baseline() {
+double LatencyMonitor::get_baseline_tail_share() const {
+  double tail_count = 0;
+  for (size_t kind = 0; kind < interval_.size(); ++kind)
+    tail_count += baselines_[kind].tail_share * static_cast<double>(interval_[kind].get_count());
+  return tail_count / static_cast<double>(std::max<uint64_t>(get_request_count(), 1));
+}
+
+void LatencyMonitor::add_to_baseline(double tail_factor) {
   for (size_t kind = 0; kind < interval_.size(); ++kind) {
     Baseline& baseline = baselines_[kind];
     baseline.pending += interval_[kind];
     if (baseline.pending.get_count() < kMinBaselineSampleCount) continue;
     const auto mean = std::chrono::duration_cast<Duration>(baseline.pending.get_sum() / baseline.pending.get_count());
     baseline.mean = baseline.quantiles ? (baseline.mean + mean) / 2 : mean;
-    const Duration latency = std::exchange(baseline.pending, {}).get_quantile(kBaselineQuantile);
+    const LatencyHistogram samples = std::exchange(baseline.pending, {});
+    const Duration latency = samples.get_quantile(kBaselineQuantile);
     const std::array<Duration, 3> previous = baseline.quantiles.value_or(std::array{latency, latency, latency});
     baseline.quantiles = {previous[1], previous[2], latency};
     baseline.latency = std::clamp(latency, std::min(previous[1], previous[2]), std::max(previous[1], previous[2]));
+    const uint64_t tail_count =
+        samples.get_count() -
+        samples.count_at_most(std::chrono::duration_cast<Duration>(baseline.latency * tail_factor));
+    // A larger share moves the quantile if it lasts, and is one stall otherwise.
+    const double tail_share =
+        std::min(static_cast<double>(tail_count) / static_cast<double>(samples.get_count()), 1 - kBaselineQuantile);
+    baseline.tail_share += kTailSampleWeight * (tail_share - baseline.tail_share);
     // The load has become much lighter.
     if (latency < baseline.latency / 4)
       baseline = {.quantiles = std::array{latency, latency, latency}, .latency = latency, .mean = mean};

@@ -33,8 +33,10 @@ class LatencyMonitor {
   double get_share_above_baseline(double factor) const;
   // Of the requests whose kind has a baseline, or nothing if there is none.
   std::optional<MeanLatencies> get_means() const;
-  // The rebuild did not disturb the interval.
-  void add_to_baseline();
+  // The share of the requests that would be in the tail without a rebuild too, as when threads are preempted.
+  double get_baseline_tail_share() const;
+  // The rebuild did not disturb the interval. The tail is above `tail_factor` times the baseline.
+  void add_to_baseline(double tail_factor);
 
  private:
   template <typename GetLimit>
@@ -45,7 +47,9 @@ class LatencyMonitor {
     // The median of the last three counts, so that one stall or outage does not raise the target.
     std::optional<std::array<Duration, 3>> quantiles;
     Duration latency{};
-    Duration mean{};  // Smoothed over the measurements.
+    // Both are smoothed over the measurements.
+    Duration mean{};
+    double tail_share = 0;
   };
 
   TenantLatencies totals_;

@@ -61,7 +61,8 @@ constexpr int kSaturatedDelayFactor = 3;
 // leave a third of the scarce resource to the rebuild.
 constexpr double kBaselineFactor = 1.5;
 constexpr double kMaxShareAboveBaseline = 1 - LatencyMonitor::kBaselineQuantile;
-// One overloaded lane hardly moves that quantile, so few requests may take this multiple of its target.
+// One overloaded lane hardly moves that quantile, so few more requests than without a rebuild may take this multiple
+// of its target.
 constexpr double kTailFactor = 2.5;
 constexpr double kMaxTailShare = 0.02;
 constexpr double kMaxShareAboveGoal = 0.01;
@@ -286,7 +287,7 @@ Task<> Pacer::run() {
     if (!has_windows()) {
       const bool is_started =
           co_await context_.scope.wait_until(started_, [this] { return has_windows(); }, get_time() + kIdleInterval);
-      if (end_interval().completed_bytes == 0) monitor_.add_to_baseline();
+      if (end_interval().completed_bytes == 0) monitor_.add_to_baseline(kBaselineFactor * kTailFactor);
       if (!is_started) restart_search();
       baseline_due_time_ = std::max(baseline_due_time_, get_time() + kIdleInterval);
       continue;
@@ -370,7 +371,7 @@ Task<> Pacer::measure_baselines() {
     observe_requests();
   }
   const Interval interval = end_interval();
-  monitor_.add_to_baseline();
+  monitor_.add_to_baseline(kBaselineFactor * kTailFactor);
   // The search has been restarted meanwhile.
   if (is_slow_start_) co_return;
   if (interval.sample_count != 0) base_duration_ = interval.get_mean_duration();
@@ -391,7 +392,8 @@ std::pair<double, const char*> Pacer::get_tenant_factor(const Interval& interval
     const auto measured_goal = std::chrono::duration_cast<Duration>(goal * kMeasuredLatencyFraction * scale);
     return std::min(monitor_.get_share_above(measured_goal) - kMaxShareAboveGoal,
                     std::max(monitor_.get_share_above_baseline(factor) - kMaxShareAboveBaseline,
-                             monitor_.get_share_above_baseline(factor * kTailFactor) - kMaxTailShare));
+                             monitor_.get_share_above_baseline(factor * kTailFactor) - kMaxTailShare) -
+                        monitor_.get_baseline_tail_share());
   };
   // A few requests say little about a quantile, so they change the limit by little.
   const auto weight_factor = [&](double full_factor) {
