@@ -184,7 +184,7 @@ Alternating runs of 34a54b42 and this code, with local drives of 2 GiB, on an EP
 No rebuild here lasted for more than 7 s, so only `PacerShareTest` shows the share over 100 s.
 
 **The latency target is what stands in the main job's way on a busy host.** With under one withheld CPU the rebuild ran at about a third of its quiet rate, before and after. A probable cause, not traced: the rule for the slowest 2% of the requests
-blames the rebuild for a tail that the baseline has too. Subtracting the baseline's own share of such requests has not been tried.
+blames the rebuild for a tail that the baseline has too. [That is now subtracted](#a-tail-that-the-baseline-has-too).
 
 ## The cost of the raised share
 
@@ -200,3 +200,18 @@ The pacer measures c as the tenants' loss over the windows' gain, while it raise
 | **Repeated after 2 s until two results agree, and then every 17 s** | Over 0.7 of the offered rate (asserted) | 0.3 to 0.5 (asserted) | Chosen |
 
 Measuring by a lower share was not built, because it would break the quarter of the idle rate for that second.
+
+On real programs the measured ratio stayed at 1.25. One run of `saturated` each on a quiet Zen 3, before and after: 0.42 and 0.43 of the idle rate on local drives, **and only 0.17 and 0.20 on the stand-in.**
+The windows there had about 0.9 bytes for each byte of the tenants, whatever the ratio asked for. What holds them back was not traced.
+
+## A tail that the baseline has too
+
+The pacer now measures the share of slow requests together with the baseline, and subtracts it. `cpu_gaps` on local drives of 2 GiB, with the rule switched between the rebuilds of one controller, on three Zen 3 hosts:
+
+| Steal, CPUs; rebuilds of each variant | Without: median GB/s (range); median write p99, ms | With it |
+|---|---|---|
+| 0.3 to 0.4; 3 | 0.43 (0.36 to 0.97); 5.1 | 0.81 (0.69 to 1.00); 5.4 |
+| 0.12; 9 | 0.88 (0.34 to 1.09); 5.1 | 0.76 (0.47 to 0.98); 5.2 |
+| 0.02; 11 | 0.95 (0.48 to 1.13); 4.85 | 1.02 (0.86 to 1.11); 5.0 |
+
+**The gain is small:** the mean rose from 0.79 to 0.89 GB/s, and 2 of 23 rebuilds stayed below 0.6 GB/s, where 7 did. The p99 is 0.1 to 0.3 ms higher. The overloaded stand-in had 0.6 GB/s either way. No faster processor was measured.

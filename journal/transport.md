@@ -183,3 +183,27 @@ Against 5.0.0 on the same stand-in disks of 2 GiB: Emerald Rapids, under 0.01 CP
 **The median rate is 1.07 times as high, and the p99 is worse.** Its excess comes in episodes of 2 to 5 ms that delay reads and writes alike. They also showed at `0818905a`, before the CPU monitor, and were not traced.
 
 What is left is to send less. The healthy load takes 970,000 packets and 7.4 written bytes for each tenant byte, and four copies of each small journal record are most of the bytes. Records shared between lanes would save about two cores, by an earlier prototype, and need a new journal design.
+
+## The regression of the p99, and the stand-in on Zen 5
+
+The variants were switched between the rebuilds of one controller, on disks of 2 GiB without a read-back. All controllers had the same disks and generator. A cell has medians of the rebuilds, as GB/s at the write p99 in ms.
+
+**The worse p99 of `c84865ff` did not repeat on Zen 3, and its cause on Emerald Rapids remains unknown.** A later regression did show: the [lanes' own loops](hot-lanes.md) with their first takeover delay of 80 µs. The present 200 µs has not been measured on the stand-in.
+
+| Zen 3 with 0.01 CPUs of steal, 4 or 5 rebuilds each | Uniform | Its write p50, ms | Skewed |
+|---|---|---|---|
+| 5.0.0 | 0.90 at 2.3 | 0.90 | 1.28 at 1.6; 1.22 at 1.7 |
+| `c84865ff` | 0.93 at 1.9 | 0.77 | |
+| `38bff1a9`, with that delay | 0.92 at 2.3 | 1.04 | 1.24 at 1.4; 1.26 at 1.4 |
+| The same without the lanes' loops | 0.95 at 1.7 | 0.66 | |
+
+On Zen 5 with 0.06 CPUs of steal, 5.0.0 had 1.76 at 2.2 (8 rebuilds), and `38bff1a9` then had 1.96 at 2.3 and 2.05 at 1.5 in two equivalent series of 4. At 0.01 CPUs it had 2.28 at 1.3 (10 rebuilds, the worst 0.55 at 3.0), without a run of 5.0.0 beside it.
+
+None of these made a difference beyond that spread, on either processor: two unspaced windows for each thread, the former home write rounds, and no CPU monitor.
+Nor did no task sharing on Zen 3. On Zen 5, neither did a wait of 1 ms before a migration, migrations only to the destage's CPUs, or no windows on the foreground threads. Without windows on the destage threads the rate fell by a fifth.
+Six windows for each thread, windows of 1 MiB and rebuild threads that never poll ran only at 0.4 CPUs of steal, and showed nothing.
+
+Probes of every wait above 0.5 ms showed what stands in the way on Zen 5:
+
+- **The rate.** An undisturbed rebuild runs at about 2.7 GB/s between its start and its end, and the replacement's timeline allows 3.07. In about one rebuild of ten, disks wait for each other's CPU for hundreds of milliseconds, and the rate falls to 0.85 to 1.6. The bed does not pin them.
+- **The p99.** The foreground threads together stall about 70 times in a rebuild of 0.7 s, for 0.8 ms each, which delays about 1% of the requests. The probable cause is the benchmark's own polling of the status, which runs on the set's CPUs. Moving it would be a change of the bed.
