@@ -151,6 +151,22 @@ TEST_F(SlowMemberDamageTest, MemberIsKeptBesideBlocksWhoseReadsEndTheSession) {
   EXPECT_EQ(set_.get_status().counters.at("evictions"), 1);
 }
 
+// The same blocks are being read whenever the whole disk is silent, and no read of them follows.
+TEST_F(SlowMemberDamageTest, MemberIsEvictedAfterAnotherDiskHasHungRepeatedly) {
+  const std::vector<uint64_t> blocks = list_neighbor_blocks();
+  for (int round = 0; round < 3; ++round) {
+    set_.get_disk(kDamagedMember).hold_requests();
+    EXPECT_EQ(set_.read_blocks(volume_, damaged_blocks_.front()), Status());
+    set_.run_for(2 * absence_timeout_);
+    set_.get_disk(kDamagedMember).release_held_requests();
+    set_.run_for(4 * absence_timeout_);
+    set_.wait_for_state(SetState::kHealthy);
+  }
+  set_.remove_member(0);
+  write_beside_slow_member(blocks);
+  EXPECT_GT(set_.get_status().counters.at("evictions"), 0) << "the slow member is kept";
+}
+
 // The new term serves before the slow member has finished its handshake, and knows neither the sectors nor an eviction.
 TEST_F(SlowMemberDamageTest, TakeoverLosesNoWriteWhileTheSlowMemberConnects) {
   write_after_takeover([this](const OperationInfo&) { return 9 * absence_timeout_ / 10; });

@@ -11,8 +11,8 @@ namespace ecvol {
 namespace {
 
 // A row with an unreadable block may need the evicted member, whose write then stays in the journal (A12). So a member
-// counts as lost only if it has more such blocks than one record can hold rows (S7), or if reads have recently
-// kept ending its sessions, as those before the omissions would do again.
+// counts as lost only if it has more such blocks than one record can hold rows (S7), or if read errors have recently
+// kept ending its sessions, as the reads before the omissions would do again.
 bool can_tolerate_eviction(const MemberTable& table, uint32_t slot) {
   const Layout& layout = table.layout;
   const uint64_t max_held_row_count = layout.get_max_record_block_count() / layout.get_member_count();

@@ -47,7 +47,7 @@ Task<> Channels::run() {
       report_activity(slot, now);
       check_hung_reads(slot, now);
       if (const std::optional<std::string> failure = find_failure(slot, now))
-        end_session(slot, channels_[slot].session_id, *failure);
+        end_session(slot, channels_[slot].session_id, *failure, /*is_timeout=*/true);
     }
     co_await sessions_.session_changed.wait(ticket, now + context_.timeouts.silence_check_interval);
   }
@@ -177,7 +177,7 @@ bool Channels::try_admit_read(Request& request) {
   return isolated_read == &request;
 }
 
-void Channels::end_session(uint32_t slot, SessionId session_id, const std::string& reason) {
+void Channels::end_session(uint32_t slot, SessionId session_id, const std::string& reason, bool is_timeout) {
   if (session_id == kNoSession || sessions_.get_session_id(slot) != session_id) return;
   std::vector<ByteRange> ranges;
   for (const Request& request : channels_[slot].requests) {
@@ -188,8 +188,9 @@ void Channels::end_session(uint32_t slot, SessionId session_id, const std::strin
     std::ranges::copy_if(request.list_ranges(), std::back_inserter(ranges),
                          [this](ByteRange range) { return range.offset >= context_.layout.get_segment_offset(0); });
   }
-  sessions_.get_activity(slot).failed_reads.record_failure(
-      ranges, get_time(), context_.timeouts.failed_read_retry_interval, context_.timeouts.failed_read_history_duration);
+  sessions_.get_activity(slot).failed_reads.record_failure(ranges, get_time(),
+                                                           context_.timeouts.failed_read_retry_interval,
+                                                           context_.timeouts.failed_read_history_duration, is_timeout);
   sessions_.end_session(slot, session_id, reason);
 }
 
@@ -270,7 +271,7 @@ void Channels::finish_request(Request& request, const Status& status) {
     // The disk has refused a write, so the outstanding reads have not caused the end of the session (S6).
     sessions_.end_session(request.slot, request.session_id, get_message(status));
   } else {
-    end_session(request.slot, request.session_id, get_message(status));
+    end_session(request.slot, request.session_id, get_message(status), /*is_timeout=*/false);
   }
   if (request.consumer_buffer.data() != nullptr) {
     if (status.ok()) request.io.consumer(0, request.consumer_buffer.get_bytes().first(request.length));
@@ -394,7 +395,7 @@ void Channels::finish_hung_read(Request& request, const Status& status) {
     if (request.io.length == kBlockSize) activity.slow_read_time = executor_.get_time();
     for (const ByteRange& range : request.list_ranges()) activity.failed_reads.record_success(range, /*is_read=*/true);
   } else if (!absl::IsDataLoss(status)) {
-    end_session(request.slot, request.session_id, get_message(status));
+    end_session(request.slot, request.session_id, get_message(status), /*is_timeout=*/false);
   }
   request.io = {};
   request.consumer_buffer = {};

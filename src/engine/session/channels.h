@@ -146,7 +146,7 @@ class Channels {
   void send_request(Request& request);
   // Returns false if the read is refused, or waits for another isolated one.
   bool try_admit_read(Request& request);
-  void end_session(uint32_t slot, SessionId session_id, const std::string& reason);
+  void end_session(uint32_t slot, SessionId session_id, const std::string& reason, bool is_timeout);
   void add_penalty(Channel& channel, Duration latency, TimePoint now) const;
   void fail_request(Request& request);
   void finish_request(Request& request, const Status& status);

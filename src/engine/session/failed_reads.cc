@@ -71,7 +71,7 @@ TimePoint FailedReads::get_retry_time(uint64_t offset) const {
 }
 
 void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval,
-                                 Duration history_duration) {
+                                 Duration history_duration, bool is_timeout) {
   Failure failure{.time = now};
   for (const ByteRange& range : ranges) {
     for (uint64_t offset = 0; offset < range.length; offset += kBlockSize)
@@ -85,12 +85,14 @@ void FailedReads::record_failure(const std::vector<ByteRange>& ranges, TimePoint
   for (const uint64_t offset : failure.offsets) {
     const auto has_offset = [&](const Failure& recent) { return std::ranges::binary_search(recent.offsets, offset); };
     if (const auto entry = blocks_.find(offset); entry != blocks_.end()) {
-      if (std::exchange(entry->second.state, State::kIsolated) == State::kIsolated)
-        add_failure(entry->second, now, retry_interval);
+      if (std::exchange(entry->second.state, State::kIsolated) != State::kIsolated) continue;
+      add_failure(entry->second, now, retry_interval);
+      if (is_timeout) continue;
+      isolated_failure_offset_ = offset;
+      isolated_failure_time_ = now;
     } else if (std::ranges::any_of(recent_failures_, has_offset)) {
       blocks_.try_emplace(offset);
     }
-    if (blocks_.contains(offset)) isolated_failure_time_ = now;
   }
   if (recent_failures_.size() == kMaxRecentFailureCount) recent_failures_.pop_front();
   recent_failures_.push_back(std::move(failure));
@@ -134,6 +136,8 @@ void FailedReads::record_success(ByteRange range, bool is_read) {
   const auto begin = blocks_.lower_bound(range.offset);
   const auto end = blocks_.lower_bound(range.offset + range.length);
   is_recovering_ |= is_read && std::any_of(begin, end, [](const auto& entry) { return entry.second.is_unreadable(); });
+  if (is_read && std::any_of(begin, end, [&](const auto& entry) { return entry.first == isolated_failure_offset_; }))
+    isolated_failure_time_ = TimePoint::min();
   blocks_.erase(begin, end);
   update_bounds();
 }

@@ -39,7 +39,8 @@ class FailedReads {
   void finish_retry();
   // The offsets of the blocks that count as unreadable, in ascending order.
   std::vector<uint64_t> list_unreadable_blocks() const;
-  // When a session last ended during a read of a block that is isolated then. A write of that block does not reset it.
+  // When a session last ended with an error during an isolated read. A timeout does not count, because the whole disk
+  // may have been silent. A successful read of that block resets it, and a write does not.
   TimePoint get_isolated_failure_time() const { return isolated_failure_time_.load(); }
   // The highest state of a block in `range`.
   State get_state(ByteRange range, TimePoint now) const;
@@ -47,7 +48,7 @@ class FailedReads {
   TimePoint get_retry_time(uint64_t offset) const;
   // `ranges` were being read when the session ended. Ends count as recent for `history_duration`.
   void record_failure(const std::vector<ByteRange>& ranges, TimePoint now, Duration retry_interval,
-                      Duration history_duration);
+                      Duration history_duration, bool is_timeout);
   // The disk has passed over a read of `ranges`.
   void record_hung_read(std::span<const ByteRange> ranges, TimePoint now, Duration retry_interval);
   // `range` has been read or written.
@@ -79,6 +80,7 @@ class FailedReads {
   TimePoint free_turn_time_;
   std::deque<Failure> recent_failures_;
   std::map<uint64_t, IsolatedBlock> blocks_;  // By offset.
+  uint64_t isolated_failure_offset_ = 0;
   std::atomic<TimePoint> isolated_failure_time_ = TimePoint::min();
   std::atomic<uint64_t> first_offset_ = 0;
   std::atomic<uint64_t> end_offset_ = 0;
