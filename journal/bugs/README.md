@@ -9,6 +9,7 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 |---|---|
 | [The resumed source of a migration writes beside its destination](resumed-source-of-a-migration.md) | `AttachmentTraceTest.ResumedSourceChangesNoBlockOfADestinationThatHasOnlyRead` |
 | [Behind a TCP proxy, a dead client's write can take effect late](late-write-behind-another-proxy.md) | `test_write_that_a_relay_holds_never_overwrites_a_newer_one[True]`, `test_read_of_another_client_fixes_the_outcome_of_a_held_write` |
+| [Writes after a trim or a deletion can be lost](zeroing-omits-the-last-spare-block.md) | `SlowMemberDamageTest.OfflineMemberCostsNoWriteAfterATrim` |
 | [A write can fail within a snapshot's reservation](unreadable-keys-spend-a-reservation.md) | `SnapshotKnownBugTest.UnreadableKeysFailNoLaterWrite` |
 | [A volume refuses writes after two restores](unsent-snapshot-blocks-a-restored-volume.md) | `test_volume_is_writable_after_two_restores` |
 | [A guest's writes fail on a volume with received snapshots](received-snapshots-fail-a-guests-writes.md) | `SnapshotKnownBugTest.VolumeWithReceivedSnapshotsBecomesWritableInAFullSet` |

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -193,6 +194,27 @@ TEST_F(SlowMemberDamageTest, OfflineMemberCostsNoWriteToUnknownBlocksThatNoWrite
   set_.require_ok(set_.call(set_.get_controller().set_disk_online(kSlowMember, "")));
   set_.run_for(40 * absence_timeout_);
   expect_no_loss();
+}
+
+// The zeroing of the freed extents takes the rows' last spare block before the writes arrive.
+TEST_F(SlowMemberDamageTest, OfflineMemberCostsNoWriteAfterATrim) {
+  expect_known_bug("an acknowledged write is lost", [&] {
+    const uint64_t block_count = volume_.size / kBlockSize;
+    add_media_errors(/*is_cleared_by_write=*/false);
+    set_.remove_member(0);
+    set_.require_ok(set_.call(set_.get_controller().set_disk_offline(kSlowMember)));
+    const auto trim = set_.start_request(volume_, {RequestType::kWriteZeroes, 0, volume_.size});
+    ASSERT_TRUE(set_.get_scheduler().run_until([&] { return trim->has_value(); }, 10s));
+    ASSERT_EQ(*trim, Status());
+    set_.run_for(10 * absence_timeout_);
+    for (uint64_t block = 0; block < block_count; block += 64)
+      ASSERT_EQ(set_.write_blocks(volume_, block, std::min<uint64_t>(64, block_count - block)), Status());
+    set_.run_for(4 * absence_timeout_);
+    set_.require_ok(set_.call(set_.get_controller().set_disk_online(kSlowMember, "")));
+    set_.run_for(40 * absence_timeout_);
+    for (uint64_t block = 0; block < block_count; ++block)
+      ASSERT_EQ(set_.read_blocks(volume_, block), Status()) << "an acknowledged write is lost";
+  });
 }
 
 // The disk of the hung member can be opened, so each omission waits for a read of its row.
