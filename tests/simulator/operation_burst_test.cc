@@ -44,6 +44,30 @@ TEST_P(OperationBurstTest, DoesNotDelayTheLease) {
   EXPECT_LT(max_interval, lease_duration * 2 / 3);
 }
 
+TEST(ListBurstTest, OperationOnOneVolumeDoesNotWaitForTheQueuedLists) {
+  TestSet set(3, 2);
+  set.create_volume("volume", kBlockSize);
+  Scheduler& scheduler = set.get_scheduler();
+  size_t started_count = 0;
+  const auto list_names = [&]() -> Task<Status> {
+    const VolumeFilter spend_time = [&](const VolumeView&) {
+      ++started_count;
+      scheduler.spend_time(2ms);
+      return true;
+    };
+    co_return (co_await set.get_controller().list_volume_names(spend_time)).status();
+  };
+  const auto find_volume = [&]() -> Task<Status> {
+    const Result<VolumeInfo> volume = co_await set.get_controller().get_volume_info("volume");
+    EXPECT_LT(started_count, 10U);
+    co_return volume.status();
+  };
+  std::vector<Task<Status>> operations;
+  while (operations.size() < 100) operations.push_back(list_names());
+  operations.push_back(find_volume());
+  EXPECT_EQ(scheduler.run_task(run_all_checked(std::move(operations))), Status());
+}
+
 TEST(AttributeUpdateBurstTest, EveryUpdateOfSeveralBatchesIsCommittedOnce) {
   constexpr int kUpdateCount = 1000;
   TestSet set(3, 2);

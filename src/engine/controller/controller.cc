@@ -98,8 +98,8 @@ class Controller::Implementation {
 
   // Runs `operation`, which returns a task, on the control thread while the set is active.
   template <typename Operation>
-  auto run_operation(Requirement requirement, Operation operation) {
-    return run_on(*resources.executors.control, run_when_ready(requirement, std::move(operation)));
+  auto run_operation(Requirement requirement, Operation operation, bool is_full_list = false) {
+    return run_on(*resources.executors.control, run_when_ready(requirement, std::move(operation), is_full_list));
   }
 
   Task<Status> accept_loss() {
@@ -144,7 +144,8 @@ class Controller::Implementation {
  private:
   template <typename Operation>
   std::invoke_result_t<Operation, std::shared_ptr<ActiveSet>> run_when_ready(Requirement requirement,
-                                                                             Operation operation) {
+                                                                             Operation operation,
+                                                                             bool is_full_list = false) {
     const auto task_entry = tasks_.enter();
     const TimePoint deadline = get_time() + resources.options.io_timeout;
     const auto is_ready = [&] {
@@ -167,7 +168,7 @@ class Controller::Implementation {
     const auto scope_entry = active->get_context().scope.get_tasks().enter();
     if (requirement == Requirement::kLease) ECVOL_CO_RETURN_IF_ERROR(co_await active->wait_for_lease(deadline));
     // This follows the waits above, at whose end all waiting operations resume together.
-    co_await time_slicer_.wait_for_turn();
+    co_await (is_full_list ? list_time_slicer_ : time_slicer_).wait_for_turn();
     if (active->get_context().scope.is_stopped()) co_return absl::AbortedError("the controller is no longer active");
     auto result = co_await operation(active);
     if (!Catalog::is_survey_refusal(result) || !co_await active->get_catalog().wait_for_surveys()) co_return result;
@@ -375,6 +376,8 @@ class Controller::Implementation {
   Notifier changed_;
   TaskGroup tasks_;
   TimeSlicer time_slicer_{tasks_};  // Clients' and operators' operations share the thread that renews the lease.
+  // A list of all volumes takes milliseconds, and an open needs several turns, so it must not queue behind those.
+  TimeSlicer list_time_slicer_{tasks_};
 };
 
 namespace {
@@ -476,15 +479,21 @@ Task<Result<std::shared_ptr<Volume>>> Controller::open_volume(std::string name) 
 }
 
 Task<Result<std::vector<VolumeInfo>>> Controller::list_volumes(VolumeFilter filter) {
-  return implementation_->run_operation(Implementation::Requirement::kLease, [filter](const ActivePointer& active) {
-    return make_ready_task<std::vector<VolumeInfo>>(active->get_catalog().list_volumes(filter));
-  });
+  return implementation_->run_operation(
+      Implementation::Requirement::kLease,
+      [filter](const ActivePointer& active) {
+        return make_ready_task<std::vector<VolumeInfo>>(active->get_catalog().list_volumes(filter));
+      },
+      /*is_full_list=*/!filter);
 }
 
 Task<Result<std::vector<std::string>>> Controller::list_volume_names(VolumeFilter filter) {
-  return implementation_->run_operation(Implementation::Requirement::kLease, [filter](const ActivePointer& active) {
-    return make_ready_task<std::vector<std::string>>(active->get_catalog().list_volume_names(filter));
-  });
+  return implementation_->run_operation(
+      Implementation::Requirement::kLease,
+      [filter](const ActivePointer& active) {
+        return make_ready_task<std::vector<std::string>>(active->get_catalog().list_volume_names(filter));
+      },
+      /*is_full_list=*/true);
 }
 
 Task<Result<VolumeInfo>> Controller::get_volume_info(std::string name) {
