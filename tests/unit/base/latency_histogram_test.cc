@@ -1,5 +1,7 @@
 #include "base/latency_histogram.h"
 
+#include <algorithm>
+
 #include "unit/base/generators.h"
 
 namespace ecvol {
