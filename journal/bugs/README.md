@@ -26,9 +26,11 @@ The table lists the bugs that are open, in the order of the [known issues](../..
 | [`fleet server maintenance` leaves no record on a server without members](maintenance-misjudges-the-standbys.md) | `test_maintenance_of_a_server_without_members_counts` |
 | [The end of a copy stops the set while its local source holds a hung read](hung-read-stops-the-switch-of-a-copy.md) | `DegradedSetTest.HungReadOfALocalSourceFailsNoRequestAtTheEndOfItsCopy` |
 | [A hung local drive stops a controller that opens it while one of its queue limits is being written](queue-limit-of-a-hung-drive-blocks-the-control-thread.md) | None |
-| [Trims of hundreds of clones at once can take over 30 s each](simultaneous-trims-exceed-a-guests-timeout.md) | None |
+| [Trims of hundreds of clones at once can take over 30 s each](simultaneous-trims-exceed-a-guests-timeout.md) | `CloneTrimTest.TrimWritesFewerBlocksThanItCovers` |
 | [In a wide set such as 28+4, a row's verification can delay requests by seconds](scrub-of-a-wide-set-stalls-tenants.md) | `WideRowTest.WrongParityOfAnUnconvertedRowNeedsAShortSearch` |
 | [A rebuild can miss its floor and its share in an overload](high-floor-is-missed-in-an-overload.md) | `OverloadTest.FloorNearTheDisksRateHolds` |
 | [Writes to intact blocks fail while hundreds of written rows have damage beyond p](held-rows-fail-writes-to-intact-blocks.md) | `DegradedSetTest.WritesToIntactBlocksOfManyDamagedRowsSucceed` |
+| [Writes can fail beside sectors whose reads end their disk's session](omission-read-ignores-eio.md) | `SlowMemberDamageTest.OfflineMemberFailsNoWriteBesideBlocksWhoseReadsEndTheSession` |
+| [Held rows turn the delay of a slow disk into write errors](held-row-fails-writes-beside-a-slow-disk.md) | `HeldRowTest.SlowDiskOnlyDelaysWritesToOtherRows` |
 | [The first start after an upgrade from 1.0.0 waits](upgrade-waits-for-replaced-listed-disks.md) | `SetBindingTest.FirstStartServesAlthoughOneOfTwoListedDisksWasReplaced` |
 | [An upgrade needs `recover --accept-data-loss`](upgrade-during-a-catch-up-needs-consent.md) | `UnlistedDiskJournalTest.TakeoverNeedsNoConsent` |

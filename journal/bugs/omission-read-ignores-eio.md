@@ -21,3 +21,5 @@ Each figure is one run, and none of them lost a block. The set then writes at th
 **Cost.** An offline or hung member cannot be kept. With 20 such sectors beside a dead and an offline member, 13 of 44 writes failed while the reads found the sectors. Before, none failed and 53 blocks were lost.
 
 **Tests.** `SlowMemberDamageTest.EvictionLosesNoWriteToBlocksWhoseReadsEndTheSession` and `MemberIsKeptBesideBlocksWhoseReadsEndTheSession`.
+
+**Expected failures.** `SlowMemberDamageTest.OfflineMemberFailsNoWriteBesideBlocksWhoseReadsEndTheSession` shows the cost with 16 sectors. No write failed with 8, or with 16 media errors.

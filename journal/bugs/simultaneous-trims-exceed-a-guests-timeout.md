@@ -15,4 +15,6 @@ The first analysis blamed the amount of work.
 On an overloaded machine, 30 clones took 8.3 s for 128 MiB each, so 300 would exceed the timeout. A range of markers needs another format, and was not tried.
 300 volumes with a snapshot and almost no data took 10.5 s beside 1,000 requests/s. They took 69 and 82 s beside 40,000 requests/s to volumes with snapshots, on a machine without idle CPUs.
 
-**Test.** `TrimRateTest.DestageDelayDoesNotLimitTheRate`. The open part has none, because it depends on the rate of the disks.
+**Test.** `TrimRateTest.DestageDelayDoesNotLimitTheRate`.
+
+**Expected failures.** `CloneTrimTest.TrimWritesFewerBlocksThanItCovers` counts the blocks that a clone's trim writes, because its duration depends on the rate of the disks. The snapshots' copies have no test.

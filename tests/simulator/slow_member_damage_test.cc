@@ -1,6 +1,11 @@
 // A member that is only slow or briefly absent costs no data, although other members have unreadable sectors.
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <vector>
+
 #include "simulator/test_set.h"
 #include "unit/base/known_bug.h"
 
@@ -217,6 +222,21 @@ TEST_F(SlowMemberDamageTest, OfflineMemberCostsNoWriteAfterATrim) {
   });
 }
 
+TEST_F(SlowMemberDamageTest, OfflineMemberFailsNoWriteBesideBlocksWhoseReadsEndTheSession) {
+  for (uint64_t block = damaged_blocks_.back() + 1; damaged_blocks_.size() < 16; ++block) {
+    if (set_.find_home(volume_, block).member_index == kDamagedMember) damaged_blocks_.push_back(block);
+  }
+  add_media_errors(/*is_cleared_by_write=*/false, ReadFault::Kind::kIoError);
+  set_.remove_member(0);
+  set_.require_ok(set_.call(set_.get_controller().set_disk_offline(kSlowMember)));
+  expect_known_bug("timeout while waiting for the journal.*a write has failed", [this] {
+    for (int round = 0; round < 20; ++round) {
+      ASSERT_EQ(set_.write_blocks(volume_, 0, 64), Status()) << "a write has failed";
+      set_.run_for(absence_timeout_ / 2);
+    }
+  });
+}
+
 // The disk of the hung member can be opened, so each omission waits for a read of its row.
 TEST(HungMemberTest, TakeoverWithoutRedundancyKeepsWriting) {
   TestSet set(4, 2);
@@ -249,6 +269,49 @@ TEST(HeldRowTest, WriteThatNeedsTheExtentOfAHeldRowEndsInTime) {
   const auto write =
       set.start_request(set.clone_volume(template_volume, "clone"), {RequestType::kWrite, 0, kBlockSize});
   EXPECT_TRUE(set.get_scheduler().run_until([&] { return write->has_value(); }, set.get_cluster().get_reply_bound()));
+}
+
+// Member 1 is offline, and member 2 has a limited rate of home writes. With `has_held_rows`, member 3 has two
+// unreadable sectors among the first 48 blocks, which the counted writes do not touch.
+uint64_t count_failed_writes_beside_slow_disk(bool has_held_rows) {
+  constexpr Duration kBlockWriteDuration = 4ms;
+  TestSet set(3, 1);
+  VolumeModel& volume = set.create_full_volume();
+  std::vector<uint64_t> disk_blocks;
+  for (uint64_t block = 0; has_held_rows && disk_blocks.size() < 2; ++block) {
+    if (const Home home = set.find_home(volume, block); home.member_index == 3) disk_blocks.push_back(home.disk_block);
+  }
+  for (const uint64_t block : disk_blocks) set.get_disk(3).add_read_fault(block, 1, {.is_cleared_by_write = false});
+  set.require_ok(set.call(set.get_controller().set_disk_offline(1)));
+  set.require_ok(set.write_blocks(volume, 0, 48));
+  set.run_for(1s);
+  set.get_disk(2).set_delay_function([&, idle_time = TimePoint()](const OperationInfo& operation) mutable {
+    if (!operation.is_write() || !set.is_in_stripe_area(operation)) return Duration();
+    const TimePoint now = set.get_scheduler().get_time();
+    idle_time = std::max(idle_time, now) + static_cast<int64_t>(operation.block_count) * kBlockWriteDuration;
+    return Duration(idle_time - now);
+  });
+  uint64_t failure_count = 0;
+  for (uint64_t round = 0; round < 16; ++round) {
+    std::vector<std::shared_ptr<std::optional<Status>>> results;
+    for (uint64_t index = 0; index < 4; ++index) {
+      const uint64_t first_block = 48 * (1 + (4 * round + index) % (volume.size / kBlockSize / 48 - 1));
+      results.push_back(set.start_request(volume, {RequestType::kWrite, first_block * kBlockSize, 48 * kBlockSize}));
+    }
+    for (const auto& result : results) {
+      ECVOL_CHECK(set.get_scheduler().run_until([&] { return result->has_value(); }, 60s));
+      if (!(*result)->ok()) ++failure_count;
+    }
+  }
+  set.get_disk(2).set_delay_function(nullptr);
+  return failure_count;
+}
+
+TEST(HeldRowTest, SlowDiskOnlyDelaysWritesToOtherRows) {
+  ASSERT_EQ(count_failed_writes_beside_slow_disk(/*has_held_rows=*/false), 0);
+  expect_known_bug("writes to other rows have failed", [] {
+    EXPECT_EQ(count_failed_writes_beside_slow_disk(/*has_held_rows=*/true), 0) << "writes to other rows have failed";
+  });
 }
 
 // The slow member has the row's only parity, which a destage would omit before the home writer gets it.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/test_set.h"
+#include "unit/base/known_bug.h"
 
 namespace ecvol::simulator {
 namespace {
@@ -273,6 +274,34 @@ class TrimRateTest : public testing::Test {
 TEST_F(TrimRateTest, DestageDelayDoesNotLimitTheRate) {
   EXPECT_LT(measure_trims(), kTrimCount * make_options().engine.destage_delay / 4);
   set.verify_set();
+}
+
+// A trim that writes a block for each trimmed block is limited to the write rate of the set.
+TEST(CloneTrimTest, TrimWritesFewerBlocksThanItCovers) {
+  ClusterOptions options = make_cluster_options(3, 2);
+  options.stripe_area_size = 4 * kMiB;
+  TestSet set(options);
+  const uint64_t size = 32 * set.get_status().extent_bytes;
+  const auto count_blocks_written_by_trim = [&](VolumeModel& volume) {
+    set.wait_until_destaged();
+    uint64_t block_count = 0;
+    set.get_cluster().add_observer([&](SimulatedDisk&, const OperationInfo& operation) {
+      if (operation.operation == DiskOperation::kWrite && set.is_in_volume_area(operation))
+        block_count += operation.block_count;
+    });
+    write_zeroes(set, volume, 0, size);
+    set.wait_until_destaged();
+    set.get_cluster().remove_last_observer();
+    return block_count;
+  };
+  VolumeModel& volume = set.create_volume("template", size);
+  set.fill_volume(volume);
+  ASSERT_LT(count_blocks_written_by_trim(volume), size / kBlockSize / 2);
+  set.fill_volume(volume);
+  set.require_ok(set.freeze_volume(volume));
+  const uint64_t block_count = count_blocks_written_by_trim(set.clone_volume(volume, "clone"));
+  expect_known_bug("the trim costs as much as a write",
+                   [&] { EXPECT_LT(block_count, size / kBlockSize / 2) << "the trim costs as much as a write"; });
 }
 
 TEST(FreeingTest, VolumeIsCreatedAndWrittenDuringALongZeroing) {
