@@ -116,3 +116,36 @@ Recovery is slow too. In run A, a stall of the host left a queue of 7 s, which t
 ## Version 6.0.0
 
 Question: have the bug fixes of 6.0.0 changed the time of a whole rebuild at the real size, and where does it go before and after the speed work of that version? Each run needs one machine of 32 CPUs with nothing beside it.
+
+Both runs used the command above on Zen 4, on different hosts. Run E is c84865ff. Run F is 491b54d3 with the changes of 81ea7947, bc1a8c4d and 6974ccfb, before the later fixes of that version.
+
+| | Run E | Run F | Limit |
+|---|---|---|---|
+| **Whole rebuild** | **66 min** | **53 min** | 42 min |
+| GB/s | 1.95 | 2.42 | 3.07 |
+| Distance from the limit | 1.6 × | 1.27 × | |
+| CPUs that the host withheld, on average | 0.46 | 0.01 | |
+| Cursor at 0.2%; 10%; 50%; 90%, min | 0.3; 9.7; 34; 60 | 0.2; 5.9; 27; 48 | 0.1; 4; 21; 38 |
+| From 90% to the end, min | 5.7 | 5.2 | 4 |
+| Quiet intervals of 30 s: their count; median GB/s | 74 of 131; 2.25 | All 106; 2.45 | 3.07 |
+| Their median write p50; p99, ms | 0.51; 1.05 | 0.44; 0.90 | 0.08; 0.3 |
+| Longest request at the kill | 3.1 s | 2.6 s | 0.75 s |
+| Memory beside the cache, GiB | 5.0 | 4.8 | |
+| Checked blocks, none of them wrong | 301 million; the read-back was stopped | READ_BACK | |
+
+| Share of the time from 0.2% to 90%: running; waiting for a CPU | Run E | Run F |
+|---|---|---|
+| 8 foreground threads, with their polling | 99%; 0.1% | 100%; 0.1% |
+| 5 destage threads | 84%; 11% | 85%; 11% |
+| 5 rebuild threads | 87%; 1% | 90%; 1% |
+| The control thread | 29%; 26% | 30%; 28% |
+| The pacer's limit is the CPUs or drives; the latency; the share or backlog | 66%; 31%; 3% | 67%; 33%; 0% |
+
+**Most of the difference is the host.** Run E's 24 intervals with over one withheld CPU had 1.12 GB/s at a p99 of 8.5 ms. Its quiet ones are within 9% of run F, and hosts of one processor differ by as much.
+In alternating minutes on run F's host, the quiet intervals of 5.0.0 had 1.9 to 2.1 GB/s, those of c84865ff 2.0 to 2.4, and those of 38bff1a9 2.0 to 2.2 at a worse p99, which led to the [longer delay of a lane's takeover](hot-lanes.md#the-delay-before-a-takeover).
+There is no tail, and no request failed. In run F, 88 of the 106 intervals had a write p99 of at most 1 ms, and the others at most 1.31, apart from the one with the kill.
+
+What stands in the way on Zen 4 is as before: the background threads are busy for nearly 90% of the time, and the latency goal holds the rebuild back for a third of it. The emulator takes 8 more CPUs.
+
+**A saturating load** ran once on Zen 4, with the first version of the [share that is never suspended](pacer.md#a-share-that-is-never-suspended), and `--writes-per-second 500000 --log-fraction 0.93 --phases healthy:20s,rebuilding:100s,controller_restart:70s`.
+The rebuild kept 0.98 GB/s, and 1.02 across the restart, which is about 35% of its idle rate of 2.85. The tenants fell from 289,000 writes/s to 225,000 and then 195,000, and the checksum log reached 99.7%. No request failed.

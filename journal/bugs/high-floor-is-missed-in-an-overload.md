@@ -17,4 +17,7 @@ Limiting each of a window's two queues to 75 ms, in place of their sum, gave 0.3
 **Open.** A checkpoint waits in the same queues, so the lease bounds them (R4). If the tenants' own part is about 200 ms, or the floor is above half of a disk's rate, the rebuild can still miss its guarantee.
 With 64 writers and 6 ms for each write it fell to 0.21 of its idle rate for two seconds. The remedy is to limit the tenants' requests on the disks while the rebuild is below its guarantee. That has not been tried.
 
+The benchmark's `saturated` scenario on the stand-in disks also misses the quarter on Zen 3: 0.20 of the idle rate in one run, where local drives kept 0.43. An independent test saw 0.2 to 0.4 beside saturating reads of 256 KiB.
+Neither is traced, or has a test of its own.
+
 **Tests.** `OverloadTest.FloorAboveTheShareHolds`. `OverloadTest.FloorNearTheDisksRateHolds` is an expected failure.

@@ -11,4 +11,7 @@
 
 **Open.** A server that has controllers and no member leaves no record. That needs a stored maintenance, which has not been tried. Distrusting every such server would refuse each stop in a pod with separate controller machines.
 
+A later independent test showed a second gap of that record, in 3 of 3 runs. The server in maintenance had the only blank drive that answered, so a dead server's member was rebuilt on it.
+It then had an online member and no longer counted as in maintenance, and its approved stop took the last redundancy. A stored maintenance would close both. This one has no test of its own.
+
 **Expected failure.** `test_maintenance_of_a_server_without_members_counts`.
