@@ -1,6 +1,6 @@
 # Verification of 6.0.0
 
-The product's sources are those of 41bccfb5. Everything ran on one virtual machine with 32 vCPUs, at load averages of 50 to 200.
+Apart from the last section, the product's sources are those of 41bccfb5. Everything ran on one virtual machine with 32 vCPUs, at load averages of 50 to 200.
 
 ## CI
 
@@ -62,3 +62,28 @@ It ran alternately on another virtual machine with 32 AMD EPYC vCPUs. No run had
 | 41bccfb5 | 0.97 at 3.0 | 0.11 at 22,549 | 0.12 at 21,475 |
 
 In the three slow runs the vCPUs waited 760 to 1,530 s for their host, against 18 to 33 s in the others. So these figures compare nothing, and the cost of the fixes is not measured.
+
+## After the speed work
+
+**Of 25,000 fresh seeds from 161000001, three failed on dad848f9,** each for a late reply with intact data. None is traced.
+
+| Seed | Reply, of the allowed 0.5 s | Faults before it |
+|---|---|---|
+| 161012782 | 0.61 s | Media errors beyond p |
+| 161016484 | 0.51 s | A blank disk, sectors that return EIO, a degraded disk and three crashes |
+| 161019037 | 0.505 s | A flapping disk, a degraded disk and two crashes |
+
+Seeds 88412289 on 3ad8cd95 and 151000054 on an unmerged build had replies after 0.68 and 0.60 s beside media errors. Seed 7101043 showed a bug of full sets, which e08eda67 fixes.
+
+Six more models tested the real programs, and read each changed test. They found five tests looser, which were restored. Every one found a bug:
+
+| Part | Finds |
+|---|---|
+| The lanes' loops and the other changes of threads; 3.4 million requests and 125 controller faults without a wrong answer | [A starved thread disconnected drives](bugs/starved-submitter-disconnects-drives.md), fixed |
+| The pacer and backups; 3,280 comparisons of content | Two jobs took each other's claim, and the rebuild's share sustained a saturation; both fixed |
+| Migrations under libvirt | [Three faults of a lock driver](bugs/resumed-source-of-a-migration.md), which was removed |
+| Snapshots' indexes, trims and wide scrubs | [Lists starved opens](bugs/lists-starve-opens.md), fixed |
+| Omissions and the placement of fragments | A slow member was kept needlessly, fixed. [Lost writes after a trim](bugs/zeroing-omits-the-last-spare-block.md) and [errors beside held rows](bugs/held-row-fails-writes-beside-a-slow-disk.md) are open. |
+| Takeovers and the fleet | [An automatic hand-over](choice-of-the-successor.md) stranded clients, and was reverted. Of [two false approvals](bugs/maintenance-misjudges-the-standbys.md), one is fixed. |
+
+No independent test has run on the second queue for lists, the pacer's rule for the baseline's tail, the second check of `maintenance`, or the longer delay of a lane's takeover.

@@ -131,7 +131,7 @@ Both runs used the command above on Zen 4, on different hosts. Run E is c84865ff
 | Their median write p50; p99, ms | 0.51; 1.05 | 0.44; 0.90 | 0.08; 0.3 |
 | Longest request at the kill | 3.1 s | 2.6 s | 0.75 s |
 | Memory beside the cache, GiB | 5.0 | 4.8 | |
-| Checked blocks, none of them wrong | 301 million; the read-back was stopped | READ_BACK | |
+| Checked blocks, none of them wrong | 301 million; the read-back was stopped | 301 million, with all 141 million written ones read back without two other members | |
 
 | Share of the time from 0.2% to 90%: running; waiting for a CPU | Run E | Run F |
 |---|---|---|
