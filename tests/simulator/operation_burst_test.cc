@@ -44,28 +44,29 @@ TEST_P(OperationBurstTest, DoesNotDelayTheLease) {
   EXPECT_LT(max_interval, lease_duration * 2 / 3);
 }
 
+Task<Status> list_names(Controller& controller, VolumeFilter filter) {
+  co_return (co_await controller.list_volume_names(std::move(filter))).status();
+}
+
+Task<Status> find_volume(Controller& controller, const size_t* started_list_count) {
+  const Result<VolumeInfo> volume = co_await controller.get_volume_info("volume");
+  EXPECT_LT(*started_list_count, 10U);
+  co_return volume.status();
+}
+
 TEST(ListBurstTest, OperationOnOneVolumeDoesNotWaitForTheQueuedLists) {
   TestSet set(3, 2);
   set.create_volume("volume", kBlockSize);
-  Scheduler& scheduler = set.get_scheduler();
   size_t started_count = 0;
-  const auto list_names = [&]() -> Task<Status> {
-    const VolumeFilter spend_time = [&](const VolumeView&) {
-      ++started_count;
-      scheduler.spend_time(2ms);
-      return true;
-    };
-    co_return (co_await set.get_controller().list_volume_names(spend_time)).status();
-  };
-  const auto find_volume = [&]() -> Task<Status> {
-    const Result<VolumeInfo> volume = co_await set.get_controller().get_volume_info("volume");
-    EXPECT_LT(started_count, 10U);
-    co_return volume.status();
+  const VolumeFilter spend_time = [&](const VolumeView&) {
+    ++started_count;
+    set.get_scheduler().spend_time(2ms);
+    return true;
   };
   std::vector<Task<Status>> operations;
-  while (operations.size() < 100) operations.push_back(list_names());
-  operations.push_back(find_volume());
-  EXPECT_EQ(scheduler.run_task(run_all_checked(std::move(operations))), Status());
+  while (operations.size() < 100) operations.push_back(list_names(set.get_controller(), spend_time));
+  operations.push_back(find_volume(set.get_controller(), &started_count));
+  EXPECT_EQ(set.get_scheduler().run_task(run_all_checked(std::move(operations))), Status());
 }
 
 TEST(AttributeUpdateBurstTest, EveryUpdateOfSeveralBatchesIsCommittedOnce) {
