@@ -15,6 +15,13 @@ std::jthread start_workload(history::VolumeClient& client) {
   return std::jthread([&client](std::stop_token stop_token) { client.run_workload(std::move(stop_token)); });
 }
 
+void detach_clients(const AdminClient& admin, const std::string& name) {
+  const Result<Json> volume = admin.send_request("volume/show", {{"name", name}});
+  if (!volume.ok()) return;
+  for (const Json& attachment : volume->at("attachments"))
+    admin.send_request("volume/detach", {{"name", name}, {"attachment", attachment.at("id")}}).IgnoreError();
+}
+
 }  // namespace
 
 ScratchVolumes::ScratchVolumes(const Testbed& testbed, const CampaignOptions& options,
@@ -147,8 +154,14 @@ bool ScratchVolumes::retry_request(const std::stop_token& stop_token, const std:
     const Result<Json> response = admin.send_request(operation, arguments);
     if (response.ok()) return !response->contains("remaining_bytes") || response->at("remaining_bytes") == 0;
     // A manual attachment remains, and so does that of a worker that was killed before this process closed the volume.
-    if (requires_closed_volume && absl::IsFailedPrecondition(response.status()))
-      admin.send_request("volume/evict", {{"name", volume_name}}).IgnoreError();
+    if (requires_closed_volume && absl::IsFailedPrecondition(response.status())) {
+      // After a rollback this process opens the volume again, which an eviction would refuse for its whole lifetime.
+      if (operation == "snapshot/rollback") {
+        detach_clients(admin, volume_name);
+      } else {
+        admin.send_request("volume/evict", {{"name", volume_name}}).IgnoreError();
+      }
+    }
     return response.status().code() == repetition_code;
   });
 }
